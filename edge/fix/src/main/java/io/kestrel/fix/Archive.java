@@ -3,6 +3,8 @@ package io.kestrel.fix;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Note;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Writer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.agrona.DirectBuffer;
@@ -35,6 +38,7 @@ final class Archive {
     static final int PAGE_RECORDS = 256;
 
     private static final int LEAST_PAGE_RECORDS = 16;
+    private static final int BYTES_PER_HASH = Integer.BYTES + HashFilter.BYTES_PER_HASH;
     private static final Codec<Contents> CODEC = Codec.of(Contents.class);
 
     private record Contents(List<Note> records) {}
@@ -47,10 +51,27 @@ final class Archive {
         }
     }
 
+    /** {@code keySteps} has the distances between its sorted keys, from zero on, which are mostly a byte each. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Page(long number, byte[] packed, int records, long lastKey, int[] sortedHashes) {
+    private record Page(
+            long number, byte[] packed, int records, long highestKey, DirectBuffer keySteps, int[] sortedHashes) {
         long bytes() {
-            return packed.length + (long) Integer.BYTES * sortedHashes.length + Notebook.NOTE_OVERHEAD_BYTES;
+            return (long) BYTES_PER_HASH * sortedHashes.length
+                    + packed.length
+                    + keySteps.capacity()
+                    + Notebook.NOTE_OVERHEAD_BYTES;
+        }
+
+        boolean has(long key) {
+            if (key > highestKey) {
+                return false;
+            }
+            Reader steps = new Reader().wrap(keySteps);
+            long next = steps.varint();
+            while (next < key) {
+                next += steps.varint();
+            }
+            return next == key;
         }
     }
 
@@ -60,6 +81,10 @@ final class Archive {
     private final IntSupplier kept;
     private final ArrayDeque<Page> pages = new ArrayDeque<>();
     private final Map<Long, Loose> loose = new LinkedHashMap<>();
+    /** Nearly every name that is looked for is new, and would otherwise be compared with each page's and each loose record's. */
+    private HashFilter filter = new HashFilter(0);
+
+    private int liveHashes;
     private long lastPage;
     private int records;
     private long bytes;
@@ -85,6 +110,7 @@ final class Archive {
                             .map(record -> new Loose(record, hashesOf.apply(record)))
                             .toList());
         });
+        renewFilter();
     }
 
     long bytes() {
@@ -102,14 +128,38 @@ final class Archive {
         Loose older = loose.put(record.key(), added);
         records += older == null ? 1 : 0;
         bytes += added.bytes() - (older == null ? 0 : older.bytes());
+        liveHashes += hashes.length - (older == null ? 0 : older.hashes.length);
+        filter.add(hashes);
+        if (filter.isWorn(liveHashes)) {
+            renewFilter();
+        }
         while (canForgetOldest(kept.getAsInt())) {
             forgetOldest();
         }
     }
 
+    /** The latest record of this number. */
+    @Nullable
+    Note get(long key) {
+        Loose one = loose.get(key);
+        if (one != null) {
+            return one.record;
+        }
+        for (Iterator<Page> older = pages.descendingIterator(); older.hasNext(); ) {
+            Page page = older.next();
+            if (page.has(key)) {
+                return latestIn(page, record -> record.key() == key);
+            }
+        }
+        return null;
+    }
+
     /** The latest record that has this hash and passes the test. */
     @Nullable
     Note find(int hash, Predicate<Note> test) {
+        if (!filter.mayHave(hash)) {
+            return null;
+        }
         Note found = null;
         for (Loose one : loose.values()) {
             for (int its : one.hashes) {
@@ -119,10 +169,7 @@ final class Archive {
         for (Iterator<Page> older = pages.descendingIterator(); found == null && older.hasNext(); ) {
             Page page = older.next();
             if (Arrays.binarySearch(page.sortedHashes, hash) >= 0) {
-                found = unpack(page.packed).stream()
-                        .filter(test)
-                        .reduce((earlier, later) -> later)
-                        .orElse(null);
+                found = latestIn(page, test);
             }
         }
         return found;
@@ -131,7 +178,7 @@ final class Archive {
     /** Up to a page of the records that follow this key, if they were added in the order of their keys. */
     List<Note> after(long key) {
         return pages.stream()
-                .filter(page -> page.lastKey > key)
+                .filter(page -> page.highestKey > key)
                 .findFirst()
                 .map(page -> unpack(page.packed).stream())
                 .orElseGet(() -> loose.values().stream().map(Loose::record))
@@ -174,16 +221,38 @@ final class Archive {
     }
 
     private void addPage(long number, byte[] packed, List<Loose> contents) {
-        int[] hashes = contents.stream()
-                .flatMapToInt(one -> Arrays.stream(one.hashes))
-                .sorted()
-                .toArray();
-        long lastKey = contents.get(contents.size() - 1).record.key();
-        Page page = new Page(number, packed, contents.size(), lastKey, hashes);
+        int[] hashes = new int[contents.stream().mapToInt(one -> one.hashes.length).sum()];
+        int filled = 0;
+        for (Loose one : contents) {
+            System.arraycopy(one.hashes, 0, hashes, filled, one.hashes.length);
+            filled += one.hashes.length;
+        }
+        Arrays.sort(hashes);
+        Writer keySteps = new Writer();
+        long highestKey = 0;
+        for (long key : contents.stream().mapToLong(one -> one.record.key()).sorted().toArray()) {
+            keySteps.varint(key - highestKey);
+            highestKey = key;
+        }
+        Page page = new Page(number, packed, contents.size(), highestKey, Writer.copyOf(keySteps.view()), hashes);
         pages.add(page);
         lastPage = number;
         records += page.records;
+        liveHashes += hashes.length;
         bytes += page.bytes();
+    }
+
+    private static @Nullable Note latestIn(Page page, Predicate<Note> test) {
+        return unpack(page.packed).stream()
+                .filter(test)
+                .reduce((earlier, later) -> later)
+                .orElse(null);
+    }
+
+    private void renewFilter() {
+        filter = new HashFilter(liveHashes);
+        pages.forEach(page -> filter.add(page.sortedHashes));
+        loose.values().forEach(one -> filter.add(one.hashes));
     }
 
     private boolean canForgetOldest(int leastLeft) {
@@ -198,7 +267,11 @@ final class Archive {
         } else {
             notebook.remove(pageKind, page.number);
             records -= page.records;
+            liveHashes -= page.sortedHashes.length;
             bytes -= page.bytes();
+        }
+        if (filter.isWorn(liveHashes)) {
+            renewFilter();
         }
     }
 
@@ -206,15 +279,19 @@ final class Archive {
         loose.remove(one.record.key());
         notebook.remove(looseKind, one.record.key());
         records--;
+        liveHashes -= one.hashes.length;
         bytes -= one.bytes();
     }
 
     private static byte[] pack(List<Note> records) {
         ByteArrayOutputStream packed = new ByteArrayOutputStream();
-        try (OutputStream out = new DeflaterOutputStream(packed)) {
+        Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        try (OutputStream out = new DeflaterOutputStream(packed, deflater, 8 << 10)) {
             out.write(toArray(CODEC.encode(new Contents(records))));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            deflater.end();
         }
         return packed.toByteArray();
     }

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.FieldNotFound;
@@ -33,6 +34,7 @@ import quickfix.field.TestReqID;
 /** A FIX session between the loading of its notebook and the end of its connection. */
 final class Conversation extends ApplicationAdapter {
     private static final String PROBE = "confirm-";
+    private static final Pattern PROBE_ANSWER = Pattern.compile(PROBE + "[0-9]{1,18}");
     private static final String REPORTS_LOST = "Reports lost";
     private static final long PROBE_NS = 1_000_000_000;
     private static final int PROBE_MESSAGES = 2_048;
@@ -145,7 +147,7 @@ final class Conversation extends ApplicationAdapter {
     }
 
     void onReport(Report report, long streamId) {
-        Message message = executions.apply(report);
+        Reply message = executions.apply(report);
         if (report.number <= store.lastReportAhead()) {
             outbox.sendAhead(() -> send(message));
         } else {
@@ -275,7 +277,7 @@ final class Conversation extends ApplicationAdapter {
         switch (message.getHeader().getString(MsgType.FIELD)) {
             case MsgType.HEARTBEAT -> {
                 String answer = message.getOptionalString(TestReqID.FIELD).orElse("");
-                if (answer.matches(PROBE + "[0-9]{1,18}")) {
+                if (PROBE_ANSWER.matcher(answer).matches()) {
                     store.confirm(Long.parseLong(answer.substring(PROBE.length())));
                 }
             }
@@ -316,7 +318,7 @@ final class Conversation extends ApplicationAdapter {
         return !chores.isEmpty() || store.hasLeftover() || !stranded.isEmpty();
     }
 
-    private void send(@Nullable Message message) {
+    private void send(@Nullable Reply message) {
         if (message != null) {
             engine().send(message);
         }

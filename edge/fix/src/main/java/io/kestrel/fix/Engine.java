@@ -6,8 +6,9 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.util.Objects;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quickfix.Application;
 import quickfix.CompositeLogFactory;
@@ -26,6 +27,7 @@ import quickfix.Session;
 import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
+import quickfix.SessionState;
 import quickfix.SystemTime;
 import quickfix.field.BeginString;
 import quickfix.field.EncodedText;
@@ -55,7 +57,13 @@ final class Engine {
     /** Ticks come five times as often, unless the gateway itself has stood still. */
     private static final long STALL_MS = 1_000;
 
+    private static final List<String> FIELD_STARTS =
+            IntStream.range(0, 128).mapToObj(Engine::startOf).toList();
+
     private final Session session;
+    private final SessionState state;
+    private final String sender;
+    private final String target;
     private final String logon;
     private final SessionClock clock;
     private final long intervalMs;
@@ -101,21 +109,31 @@ final class Engine {
                 Long.toHexString(token));
         // No log: a logon holds the key.
         LogFactory silent = new CompositeLogFactory(new LogFactory[0]);
-        session = new DefaultSessionFactory(application, unused -> store, silent).create(id, settings);
+        session = new DefaultSessionFactory(application, unused -> store, silent, Timestamps.MESSAGES).create(id, settings);
         session.setHeartBeatInterval(Integer.parseInt(field(logon, HeartBtInt.FIELD)));
         intervalMs = 1_000L * Integer.parseInt(field(logon, HeartBtInt.FIELD));
         session.setResponder(responder);
-        session.addStateListener(new SequenceSkip(session));
+        state = SequenceSkip.stateOf(session);
+        session.addStateListener(new SequenceSkip(state));
+        sender = Reply.field(SenderCompID.FIELD, id.getSenderCompID());
+        target = Reply.field(TargetCompID.FIELD, id.getTargetCompID());
     }
 
-    /** A field of a message that has not been parsed, or empty. */
+    /** A field of a message that has not been parsed, or empty. It may not be the message's first. */
     static String field(String message, int tag) {
-        return Objects.requireNonNullElse(MessageUtils.getStringField(message, tag), "");
+        String start = tag < FIELD_STARTS.size() ? FIELD_STARTS.get(tag) : startOf(tag);
+        int at = message.indexOf(start);
+        int end = at < 0 ? -1 : message.indexOf('\u0001', at + start.length());
+        return end < 0 ? "" : message.substring(at + start.length(), end);
+    }
+
+    private static String startOf(int tag) {
+        return "\u0001" + tag + "=";
     }
 
     /** A session message to the sender of this logon, which does not go through the library. */
     static Message sessionMessage(String type, String logon, int sequence) {
-        Message message = Replies.message(type);
+        Message message = Timestamps.MESSAGES.create(FixVersions.BEGINSTRING_FIX44, type);
         Message.Header header = message.getHeader();
         header.setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
         header.setString(SenderCompID.FIELD, field(logon, TargetCompID.FIELD));
@@ -164,16 +182,32 @@ final class Engine {
         }
     }
 
-    /** Before the logon and after the logout the message is only stored, for the trader to ask for. */
-    void send(Message message) {
-        timed().send(message);
+    /**
+     * Does what the library does with an application message of its own. Before the logon and after the logout the message is only
+     * stored, for the trader to ask for.
+     */
+    void send(Reply reply) {
+        clock.use();
+        state.setLastSentTime(clock.steadyMs());
+        try {
+            int sequence = state.getNextSenderMsgSeqNum();
+            String text = reply.encode(sequence, sender, target, SessionClock.wallMsInUse());
+            state.set(sequence, text);
+            state.incrNextSenderMsgSeqNum();
+            Responder responder = session.getResponder();
+            if (responder != null && session.isLoggedOn()) {
+                responder.send(text);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Sends a stored message again under a new sequence number. */
     void sendAgain(String stored) {
         Message message = parse(stored);
         message.getHeader().setBoolean(PossResend.FIELD, true);
-        send(message);
+        timed().send(message);
     }
 
     /** A stored message as it is resent under its own sequence number. */

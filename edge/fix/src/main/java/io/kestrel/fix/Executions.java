@@ -7,7 +7,6 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import org.jspecify.annotations.Nullable;
-import quickfix.Message;
 import quickfix.field.ClOrdID;
 import quickfix.field.CxlRejReason;
 import quickfix.field.ExecRestatementReason;
@@ -15,6 +14,7 @@ import quickfix.field.ExecType;
 import quickfix.field.LastLiquidityInd;
 import quickfix.field.LastPx;
 import quickfix.field.LastQty;
+import quickfix.field.NoMiscFees;
 import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatus;
 import quickfix.field.OrderID;
@@ -29,7 +29,7 @@ import quickfix.field.Text;
 record Executions(Tickets tickets, Replies replies) {
     /** The message that the report gives, if any. */
     @Nullable
-    Message apply(Report report) {
+    Reply apply(Report report) {
         Ticket ticket = tickets.unfinished(report.request);
         return switch (report.kind) {
             case ACCEPTED -> ticket == null ? null : onAccepted(ticket, report);
@@ -44,12 +44,12 @@ record Executions(Tickets tickets, Replies replies) {
     }
 
     /** The rejection of a request that never reached order management. Its number is free again, so it has no OrderID. */
-    Message notEntered(Ticket ticket, @Nullable Ticket order, String text) {
+    Reply notEntered(Ticket ticket, @Nullable Ticket order, String text) {
         if (ticket.request.hasTarget()) {
             return replies.cancelReject(ticket, order, CxlRejReason.OTHER, text);
         }
         ticket.end(OrdStatus.REJECTED);
-        Message rejection = ticket.isOrder()
+        Reply rejection = ticket.isOrder()
                 ? Replies.because(replies.execution(ticket, ExecType.REJECTED), OrdRejReason.OTHER, text)
                 : replies.massCancelReject(ticket, Replies.MASS_CANCEL_REFUSED, text);
         rejection.setString(OrderID.FIELD, Replies.NO_ORDER);
@@ -58,7 +58,7 @@ record Executions(Tickets tickets, Replies replies) {
 
     /** Brings a ticket up to date after lost reports. {@code state} is its open order, if it has one. */
     @Nullable
-    Message reconcile(Ticket ticket, OmsReply.@Nullable Order state) {
+    Reply reconcile(Ticket ticket, OmsReply.@Nullable Order state) {
         if (state != null) {
             if (!ticket.isOrder()) {
                 ticket.enter(tickets.get(ticket.request.target));
@@ -78,7 +78,7 @@ record Executions(Tickets tickets, Replies replies) {
         return ticket.isOrder() ? replies.execution(ticket, ExecType.ORDER_STATUS) : null;
     }
 
-    private @Nullable Message onAccepted(Ticket ticket, Report report) {
+    private @Nullable Reply onAccepted(Ticket ticket, Report report) {
         ticket.accepted = true;
         ticket.sequence = ticket.request.hasTarget() ? report.sequence : 0;
         ticket.done = ticket.request.action == Action.CANCEL_ALL;
@@ -93,7 +93,7 @@ record Executions(Tickets tickets, Replies replies) {
         };
     }
 
-    private Message refuse(Ticket ticket, Report report) {
+    private Reply refuse(Ticket ticket, Report report) {
         Outcome outcome = report.outcome;
         if (ticket.request.hasTarget()) {
             int reason = outcome == Outcome.NOT_OPEN ? CxlRejReason.TOO_LATE_TO_CANCEL : CxlRejReason.OTHER;
@@ -108,7 +108,7 @@ record Executions(Tickets tickets, Replies replies) {
         return Replies.at(report, replies.massCancelReject(ticket, Replies.MASS_CANCEL_REFUSED, outcome.label()));
     }
 
-    private Message onMissed(Ticket ticket, Report report) {
+    private Reply onMissed(Ticket ticket, Report report) {
         if (!ticket.isOrder()) {
             return reject(ticket, report, CxlRejReason.TOO_LATE_TO_CANCEL, "the order is not open");
         }
@@ -118,17 +118,17 @@ record Executions(Tickets tickets, Replies replies) {
         return replies.execution(ticket, ExecType.CANCELED, report);
     }
 
-    private Message reject(Ticket ticket, Report report, int reason, String text) {
+    private Reply reject(Ticket ticket, Report report, int reason, String text) {
         ticket.done = true;
         tickets.put(ticket);
         return Replies.at(report, replies.cancelReject(ticket, tickets.orderOf(ticket), reason, text));
     }
 
-    private Message onFill(Report report) {
+    private Reply onFill(Report report) {
         Ticket order = updated(report, report.open);
         keep(order);
         Listed listed = replies.listings().of(report.instrument);
-        Message fill = replies.execution(order, ExecType.TRADE, report);
+        Reply fill = replies.execution(order, ExecType.TRADE, report);
         fill.setString(LastQty.FIELD, listed.quantity(report.quantity));
         fill.setString(LastPx.FIELD, listed.price(report.price));
         fill.setInt(
@@ -138,12 +138,12 @@ record Executions(Tickets tickets, Replies replies) {
             fill.setString(SecondaryExecID.FIELD, report.tradeId().toString());
         }
         if (report.fee != 0) {
-            fill.addGroup(replies.fee(report));
+            fill.addGroup(NoMiscFees.FIELD, replies.fee(report));
         }
         return fill;
     }
 
-    private Message onCancelled(Report report) {
+    private Reply onCancelled(Report report) {
         Ticket cause = causeOf(report);
         if (cause != null && cause.leavesNothingAfter(report.filled)) {
             // In FIX the replace has lowered OrderQty to CumQty, which leaves the order filled.
@@ -163,24 +163,24 @@ record Executions(Tickets tickets, Replies replies) {
         boolean expired = report.reason == CancelReason.EXPIRED;
         order.end(expired ? OrdStatus.EXPIRED : OrdStatus.CANCELED);
         keep(order);
-        Message ended = replies.execution(order, expired ? ExecType.EXPIRED : ExecType.CANCELED, report);
+        Reply ended = replies.execution(order, expired ? ExecType.EXPIRED : ExecType.CANCELED, report);
         ended.setString(Text.FIELD, report.reason.label());
         return caused(ended, finish(cause));
     }
 
-    private Message onAmended(Report report) {
+    private Reply onAmended(Report report) {
         Ticket order = updated(report, report.open);
         Ticket cause = causeOf(report);
         if (cause == null) {
             keep(order);
-            Message restated = replies.execution(order, ExecType.RESTATED, report);
+            Reply restated = replies.execution(order, ExecType.RESTATED, report);
             restated.setInt(ExecRestatementReason.FIELD, ExecRestatementReason.OTHER);
             return restated;
         }
         return replaced(order, cause, report);
     }
 
-    private Message replaced(Ticket order, Ticket cause, Report report) {
+    private Reply replaced(Ticket order, Ticket cause, Report report) {
         finish(cause);
         tickets.rename(order, cause);
         keep(order);
@@ -228,7 +228,7 @@ record Executions(Tickets tickets, Replies replies) {
         return cause;
     }
 
-    private static Message caused(Message execution, @Nullable Ticket cause) {
+    private static Reply caused(Reply execution, @Nullable Ticket cause) {
         if (cause != null) {
             execution.setString(ClOrdID.FIELD, cause.clOrdId);
             execution.setString(OrigClOrdID.FIELD, cause.origClOrdId);

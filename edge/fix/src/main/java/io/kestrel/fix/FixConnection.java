@@ -19,7 +19,6 @@ import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
@@ -409,7 +408,7 @@ final class FixConnection extends TextConnection<String> implements Notebook.Kee
 
     private void writeText(String text) {
         if (!text.isEmpty()) {
-            write(Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.ISO_8859_1)));
+            output(text.length()).writeBytes(text.getBytes(StandardCharsets.ISO_8859_1));
         }
     }
 

@@ -41,7 +41,7 @@ final class OrderEntry {
     private final Tickets tickets;
     private final Replies replies;
     private final Consumer<Request> requests;
-    private final Consumer<Message> answers;
+    private final Consumer<Reply> answers;
     private long lastRequest;
     private long deadlineMs;
     private BooleanSupplier takesTerms = () -> true;
@@ -52,7 +52,7 @@ final class OrderEntry {
             Replies replies,
             long lastRequest,
             Consumer<Request> requests,
-            Consumer<Message> answers) {
+            Consumer<Reply> answers) {
         this.tickets = tickets;
         this.room = room;
         this.replies = replies;
@@ -125,8 +125,8 @@ final class OrderEntry {
     }
 
     /** It shows the state of the order that has the ClOrdID, so that nobody takes that order for rejected. */
-    private Message duplicate(Ticket earlier, Ticket again) {
-        Message report = replies.execution(earlier, ExecType.REJECTED);
+    private Reply duplicate(Ticket earlier, Ticket again) {
+        Reply report = replies.execution(earlier, ExecType.REJECTED);
         report.setString(ClOrdID.FIELD, again.clOrdId);
         return Replies.because(report, OrdRejReason.DUPLICATE_ORDER, DUPLICATE);
     }
@@ -277,9 +277,9 @@ final class OrderEntry {
         return instrument;
     }
 
-    private Message status(Message message) throws FieldNotFound {
+    private Reply status(Message message) throws FieldNotFound {
         Ticket order = tickets.orderOf(tickets.named(message.getString(ClOrdID.FIELD)));
-        Message report = order == null
+        Reply report = order == null
                 ? replies.noOrder(message, ExecType.ORDER_STATUS, OrdRejReason.UNKNOWN_ORDER, "unknown ClOrdID")
                 : replies.execution(order, ExecType.ORDER_STATUS);
         message.getOptionalString(OrdStatusReqID.FIELD).ifPresent(id -> report.setString(OrdStatusReqID.FIELD, id));

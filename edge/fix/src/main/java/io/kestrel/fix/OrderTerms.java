@@ -146,7 +146,7 @@ record OrderTerms(
 
     private static int selfTradeOf(Message order) throws Rejection {
         String rule = order.getOptionalString(SELF_TRADE).orElse("1");
-        supported(rule.matches("[123]"), "field " + SELF_TRADE + " must be 1, 2 or 3");
+        supported(rule.length() == 1 && "123".contains(rule), "field " + SELF_TRADE + " must be 1, 2 or 3");
         return Integer.parseInt(rule) - 1;
     }
 

@@ -99,7 +99,10 @@ final class Outbox implements Responder {
 
     /** Takes the messages that may leave, as far as the next page of a resend. */
     String releaseMessages() {
-        StringBuilder text = new StringBuilder();
+        if (messages.isEmpty() || !notebook.isSaved(messages.element().save())) {
+            return "";
+        }
+        StringBuilder text = new StringBuilder(messages.element().text.length());
         while (!messages.isEmpty() && notebook.isSaved(messages.element().save())) {
             Outgoing next = messages.element();
             if (next.resend != null && next.resend.appendPage(text)) {

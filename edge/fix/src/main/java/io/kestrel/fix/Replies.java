@@ -9,15 +9,11 @@ import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TradingState;
-import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
-import quickfix.Group;
 import quickfix.Message;
-import quickfix.SystemTime;
 import quickfix.field.Account;
 import quickfix.field.AvgPx;
 import quickfix.field.ClOrdID;
@@ -38,7 +34,6 @@ import quickfix.field.MiscFeeAmt;
 import quickfix.field.MiscFeeCurr;
 import quickfix.field.MiscFeeType;
 import quickfix.field.MsgType;
-import quickfix.field.NoMiscFees;
 import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatus;
 import quickfix.field.OrdType;
@@ -70,18 +65,18 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
     static final String NO_ORDER = "NONE";
 
     /** An execution report that a numbered report has caused. Its ExecID is the same whichever gateway builds it. */
-    Message execution(Ticket order, char execType, Report report) {
+    Reply execution(Ticket order, char execType, Report report) {
         return at(report, execution(order, execType, account + "-" + report.number));
     }
 
     /** An execution report of the gateway's own. */
-    Message execution(Ticket order, char execType) {
+    Reply execution(Ticket order, char execType) {
         return now(execution(order, execType, localExecId()));
     }
 
     /** Answers an order or a status request that has no order behind it. */
-    Message noOrder(Message asked, char execType, int reason, String text) throws FieldNotFound {
-        Message report = now(message(MsgType.EXECUTION_REPORT));
+    Reply noOrder(Message asked, char execType, int reason, String text) throws FieldNotFound {
+        Reply report = now(new Reply(MsgType.EXECUTION_REPORT));
         report.setInt(Account.FIELD, account);
         report.setInt(OrderQty.FIELD, 0);
         for (int field : new int[] {ClOrdID.FIELD, Symbol.FIELD, Side.FIELD}) {
@@ -103,34 +98,31 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
     }
 
     /** A fill's one entry of NoMiscFees. */
-    Group fee(Report fill) {
+    String fee(Report fill) {
         Asset asset = listings.asset(fill.feeAsset);
-        Group fee = new Group(NoMiscFees.FIELD, MiscFeeAmt.FIELD);
-        fee.setString(MiscFeeAmt.FIELD, asset.amount(fill.fee));
-        fee.setString(MiscFeeCurr.FIELD, asset.symbol().isEmpty() ? Integer.toString(asset.id()) : asset.symbol());
-        fee.setString(MiscFeeType.FIELD, MiscFeeType.EXCHANGE_FEES);
-        return fee;
+        return Reply.field(MiscFeeAmt.FIELD, asset.amount(fill.fee))
+                + Reply.field(MiscFeeCurr.FIELD, asset.symbol().isEmpty() ? asset.id() : asset.symbol())
+                + Reply.field(MiscFeeType.FIELD, MiscFeeType.EXCHANGE_FEES);
     }
 
-    static Message because(Message report, int reason, String text) {
+    static Reply because(Reply report, int reason, String text) {
         report.setInt(OrdRejReason.FIELD, reason);
         report.setString(Text.FIELD, text);
         return report;
     }
 
     /** Gives the message the log's time of the report that caused it. Reports from 0.1.0 have none. */
-    static Message at(Report report, Message message) {
+    static Reply at(Report report, Reply message) {
         if (report.timeMs == 0) {
             message.removeField(TransactTime.FIELD);
         } else {
-            LocalDateTime time = LocalDateTime.ofInstant(Instant.ofEpochMilli(report.timeMs), ZoneOffset.UTC);
-            message.setUtcTimeStamp(TransactTime.FIELD, time, true);
+            message.setTime(TransactTime.FIELD, report.timeMs);
         }
         return message;
     }
 
-    Message cancelReject(Ticket request, @Nullable Ticket order, int reason, String text) {
-        Message reject = now(message(MsgType.ORDER_CANCEL_REJECT));
+    Reply cancelReject(Ticket request, @Nullable Ticket order, int reason, String text) {
+        Reply reject = now(new Reply(MsgType.ORDER_CANCEL_REJECT));
         reject.setString(OrderID.FIELD, order == null ? NO_ORDER : orderId(order, order.orderId));
         reject.setString(Account.FIELD, accountOf(order == null ? request : order));
         reject.setString(ClOrdID.FIELD, request.clOrdId);
@@ -146,8 +138,8 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
         return reject;
     }
 
-    Message massCancelReport(Ticket request) {
-        Message report = now(message(MsgType.ORDER_MASS_CANCEL_REPORT));
+    Reply massCancelReport(Ticket request) {
+        Reply report = now(new Reply(MsgType.ORDER_MASS_CANCEL_REPORT));
         report.setString(ClOrdID.FIELD, request.clOrdId);
         report.setString(OrderID.FIELD, request.isNumbered() ? orderId(request, request.number()) : NO_ORDER);
         report.setString(MassCancelRequestType.FIELD, request.origClOrdId);
@@ -159,34 +151,26 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
         return report;
     }
 
-    Message massCancelReject(Ticket request, int reason, String text) {
-        Message report = massCancelReport(request);
+    Reply massCancelReject(Ticket request, int reason, String text) {
+        Reply report = massCancelReport(request);
         report.setInt(MassCancelResponse.FIELD, 0);
         report.setInt(MassCancelRejectReason.FIELD, reason);
         report.setString(Text.FIELD, text);
         return report;
     }
 
-    static Message news(String headline, String... lines) {
-        Message news = message(MsgType.NEWS);
+    static Reply news(String headline, String... lines) {
+        Reply news = new Reply(MsgType.NEWS);
         news.setString(Headline.FIELD, headline);
-        for (String text : lines) {
-            Group line = new Group(LinesOfText.FIELD, Text.FIELD);
-            line.setString(Text.FIELD, text);
-            news.addGroup(line);
-        }
+        news.addGroup(
+                LinesOfText.FIELD,
+                Arrays.stream(lines).map(line -> Reply.field(Text.FIELD, line)).toArray(String[]::new));
         return news;
     }
 
-    static Message message(String type) {
-        Message message = new Message();
-        message.getHeader().setString(MsgType.FIELD, type);
-        return message;
-    }
-
-    private Message execution(Ticket order, char execType, String execId) {
+    private Reply execution(Ticket order, char execType, String execId) {
         Listed listed = listings.of(order.request.instrument);
-        Message report = message(MsgType.EXECUTION_REPORT);
+        Reply report = new Reply(MsgType.EXECUTION_REPORT);
         report.setString(OrderID.FIELD, orderId(order, order.orderId));
         report.setString(Account.FIELD, accountOf(order));
         // Neither is known of another client's order.
@@ -207,7 +191,7 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
         return report;
     }
 
-    private static void setPrices(Message report, Ticket order, Listed listed) {
+    private static void setPrices(Reply report, Ticket order, Listed listed) {
         Request request = order.request;
         boolean anyPrice = request.isMarket() || (order.clOrdId.isEmpty() && request.price == 0);
         boolean market = order.market || anyPrice;
@@ -223,10 +207,10 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
     }
 
     /** A SecurityStatus, or for the venue a TradingSessionStatus. */
-    Message status(MarketChange change) {
+    Reply status(MarketChange change) {
         boolean open = change.state() == TradingState.OPEN;
-        Message status = message(change.instrument() == 0 ? MsgType.TRADING_SESSION_STATUS : MsgType.SECURITY_STATUS);
-        status.setBoolean(UnsolicitedIndicator.FIELD, true);
+        Reply status = new Reply(change.instrument() == 0 ? MsgType.TRADING_SESSION_STATUS : MsgType.SECURITY_STATUS);
+        status.setChar(UnsolicitedIndicator.FIELD, 'Y');
         boolean byPhase = open && change.instrument() != 0;
         status.setString(
                 Text.FIELD, (byPhase ? change.phase().name() : change.state().name()).toLowerCase(Locale.ROOT));
@@ -243,7 +227,7 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
         return status;
     }
 
-    private static void setTimeInForce(Message report, Ticket order) {
+    private static void setTimeInForce(Reply report, Ticket order) {
         report.setChar(
                 TimeInForce.FIELD,
                 switch (order.request.tif) {
@@ -253,10 +237,7 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
                 });
         if (order.request.expiryMs != 0) {
             report.setChar(TimeInForce.FIELD, TimeInForce.GOOD_TILL_DATE);
-            report.setUtcTimeStamp(
-                    ExpireTime.FIELD,
-                    LocalDateTime.ofInstant(Instant.ofEpochMilli(order.request.expiryMs), ZoneOffset.UTC),
-                    true);
+            report.setTime(ExpireTime.FIELD, order.request.expiryMs);
         }
         if (order.request.tif == io.kestrel.protocol.TimeInForce.POST) {
             report.setString(ExecInst.FIELD, OrderTerms.POST_ONLY);
@@ -275,8 +256,8 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
         return ticket.account.isEmpty() ? Integer.toString(account) : ticket.account;
     }
 
-    private static Message now(Message message) {
-        message.setUtcTimeStamp(TransactTime.FIELD, SystemTime.getLocalDateTime(), true);
+    private static Reply now(Reply message) {
+        message.setTime(TransactTime.FIELD, SessionClock.wallMsInUse());
         return message;
     }
 

@@ -15,12 +15,16 @@ import quickfix.SessionStateListener;
 final class SequenceSkip implements SessionStateListener {
     private final SessionState state;
 
-    SequenceSkip(Session session) {
+    SequenceSkip(SessionState state) {
+        this.state = state;
+    }
+
+    static SessionState stateOf(Session session) {
         try {
-            // The library offers no other way to its queue.
+            // The library offers no other way to its queue, or to the time of its last message.
             Field field = Session.class.getDeclaredField("state");
             field.setAccessible(true);
-            state = (SessionState) field.get(session);
+            return (SessionState) field.get(session);
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException("this version of QuickFIX/J has no Session.state", e);
         }

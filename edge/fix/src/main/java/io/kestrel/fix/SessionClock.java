@@ -30,8 +30,7 @@ final class SessionClock {
 
             @Override
             public LocalDateTime getNow() {
-                return LocalDateTime.ofInstant(
-                        Instant.ofEpochMilli(IN_USE.get().wallMs.getAsLong()), ZoneOffset.UTC);
+                return LocalDateTime.ofInstant(Instant.ofEpochMilli(wallMsInUse()), ZoneOffset.UTC);
             }
         });
     }
@@ -50,6 +49,10 @@ final class SessionClock {
 
     static SessionClock ofSystem() {
         return new SessionClock(System::currentTimeMillis, System::nanoTime);
+    }
+
+    static long wallMsInUse() {
+        return IN_USE.get().wallMs.getAsLong();
     }
 
     /** The library reads this clock on this thread, until another is used. */

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quickfix.Message;
 
 /**
  * The requests that an earlier connection saved but that order management never applied. They are entered only if this
@@ -51,7 +50,7 @@ final class Stranded {
 
     /** Rejects the oldest, and returns the message that says so, if it has one. */
     @Nullable
-    Message rejectNext() {
+    Reply rejectNext() {
         Ticket ticket = toReject.remove();
         tickets.remove(ticket);
         Ticket order = ticket.request.hasTarget() ? tickets.orderOf(ticket) : null;

@@ -11,7 +11,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
-import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +87,7 @@ final class Tickets {
     @Nullable
     Ticket get(long number) {
         Ticket ticket = unfinished.get(number);
-        return ticket != null ? ticket : findFinished(hash(number), record -> record.key() == number);
+        return ticket != null ? ticket : decode(finished.get(number));
     }
 
     /** The numbered request that has this ClOrdID. */
@@ -203,21 +202,20 @@ final class Tickets {
     }
 
     private @Nullable Ticket findFinished(String clOrdId, boolean numbered) {
-        return findFinished(hash(clOrdId), record -> {
+        return decode(finished.find(hash(clOrdId), record -> {
             Ticket ticket = Ticket.decode(record.value());
             return ticket.isNumbered() == numbered && ticket.isNamed(clOrdId);
-        });
+        }));
     }
 
-    private @Nullable Ticket findFinished(int hash, Predicate<Note> test) {
-        Note record = finished.find(hash, test);
+    private static @Nullable Ticket decode(@Nullable Note record) {
         return record == null ? null : Ticket.decode(record.value());
     }
 
     private int[] hashesOf(Ticket ticket) {
         return ticket.isOrder() && !ticket.liveClOrdId.equals(ticket.clOrdId)
-                ? new int[] {hash(ticket.number()), hash(ticket.clOrdId), hash(ticket.liveClOrdId)}
-                : new int[] {hash(ticket.number()), hash(ticket.clOrdId)};
+                ? new int[] {hash(ticket.clOrdId), hash(ticket.liveClOrdId)}
+                : new int[] {hash(ticket.clOrdId)};
     }
 
     private int hash(String name) {
@@ -226,10 +224,6 @@ final class Tickets {
             state = mix(state + name.charAt(i));
         }
         return (int) state;
-    }
-
-    private int hash(long number) {
-        return (int) mix(-number);
     }
 
     private long mix(long value) {

@@ -30,7 +30,7 @@ class ChainedOrderTest {
             FixedListings.of(new Instrument(1, "I1", "1", "1", 1)),
             new SessionStore(notebook, keeper.room, new ReportCursor(0, 0), (first, last) -> {}));
     private final List<Request> sent = new ArrayList<>();
-    private final List<Message> answers = new ArrayList<>();
+    private final List<Reply> answers = new ArrayList<>();
     private final OrderEntry entry = new OrderEntry(tickets, keeper.room, replies, 2, sent::add, answers::add);
 
     ChainedOrderTest() {
@@ -70,7 +70,7 @@ class ChainedOrderTest {
         cancelled.buy = true;
         cancelled.orderPrice = 101;
         cancelled.quantity = 6;
-        Message report = requireNonNull(executions.apply(cancelled));
+        Reply report = requireNonNull(executions.apply(cancelled));
 
         assertThat(report.toString().split("\u0001", -1))
                 .contains("11=c", "41=b", "150=5", "39=2", "38=4", "14=4", "151=0", "6=100", "44=101");

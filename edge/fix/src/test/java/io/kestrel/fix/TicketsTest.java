@@ -28,6 +28,24 @@ class TicketsTest {
     }
 
     @Test
+    void ticketsThatFinishOutOfOrderAreFoundWhileHistoryGrowsAndShrinks() {
+        for (int count = 1; count <= 3_000; count++) {
+            Ticket order = order(2 * (count * 1_543 % 3_001));
+            order.end(OrdStatus.CANCELED);
+            tickets.put(order);
+            notebook.save(() -> {});
+            if (count == 2_000) {
+                tickets.finished.shrinkTo(0);
+            }
+            int recent = 2 * (Math.max(1, count - (count < 2_000 || count > 2_500 ? 500 : 50)) * 1_543 % 3_001);
+
+            assertThat(requireNonNull(tickets.named(clOrdId(recent))).number()).isEqualTo(recent);
+            assertThat(requireNonNull(tickets.get(recent)).clOrdId).isEqualTo(clOrdId(recent));
+            assertThat(tickets.get(recent + 1)).isNull();
+        }
+    }
+
+    @Test
     void withoutRoomHistoryShrinksToItsLeastAndOpenOrdersStay() {
         tickets.put(order(20_000));
         finish(5_100);
