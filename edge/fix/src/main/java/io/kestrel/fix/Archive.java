@@ -221,7 +221,8 @@ final class Archive {
     }
 
     private void addPage(long number, byte[] packed, List<Loose> contents) {
-        int[] hashes = new int[contents.stream().mapToInt(one -> one.hashes.length).sum()];
+        int[] hashes =
+                new int[contents.stream().mapToInt(one -> one.hashes.length).sum()];
         int filled = 0;
         for (Loose one : contents) {
             System.arraycopy(one.hashes, 0, hashes, filled, one.hashes.length);
@@ -230,7 +231,8 @@ final class Archive {
         Arrays.sort(hashes);
         Writer keySteps = new Writer();
         long highestKey = 0;
-        for (long key : contents.stream().mapToLong(one -> one.record.key()).sorted().toArray()) {
+        for (long key :
+                contents.stream().mapToLong(one -> one.record.key()).sorted().toArray()) {
             keySteps.varint(key - highestKey);
             highestKey = key;
         }

@@ -109,7 +109,8 @@ final class Engine {
                 Long.toHexString(token));
         // No log: a logon holds the key.
         LogFactory silent = new CompositeLogFactory(new LogFactory[0]);
-        session = new DefaultSessionFactory(application, unused -> store, silent, Timestamps.MESSAGES).create(id, settings);
+        session = new DefaultSessionFactory(application, unused -> store, silent, Timestamps.MESSAGES)
+                .create(id, settings);
         session.setHeartBeatInterval(Integer.parseInt(field(logon, HeartBtInt.FIELD)));
         intervalMs = 1_000L * Integer.parseInt(field(logon, HeartBtInt.FIELD));
         session.setResponder(responder);

@@ -82,7 +82,10 @@ final class Reply {
         StringBuilder text = new StringBuilder(288);
         text.append(MsgType.FIELD).append('=').append(type).append(END);
         text.append(MsgSeqNum.FIELD).append('=').append(sequence).append(END).append(sender);
-        text.append(SendingTime.FIELD).append('=').append(Timestamps.text(nowMs)).append(END);
+        text.append(SendingTime.FIELD)
+                .append('=')
+                .append(Timestamps.text(nowMs))
+                .append(END);
         appendBody(text.append(target));
         text.insert(0, START + text.length() + END);
         int sum = 0;

@@ -25,8 +25,7 @@ class CodecTimes {
     private static final int ROUNDS = 200_000;
     private static final String TO_KESTREL = "8=FIX.4.4\u000149=KESTREL\u000156=FIRM\u0001";
     private static final int[] TAGS = {37, 1, 11, 59, 17, 150, 39, 55, 54, 44, 40, 38, 151, 14, 6};
-    private static final String[] VALUES =
-            "17-4711 17 order-4711 1 17-9422 0 0 I1 1 100.25 2 30 30 0 0".split(" ", -1);
+    private static final String[] VALUES = "17-4711 17 order-4711 1 17-9422 0 0 I1 1 100.25 2 30 30 0 0".split(" ", -1);
 
     @Test
     void readingAnOrder() throws Exception {
@@ -40,7 +39,8 @@ class CodecTimes {
 
         ByteBuffer bytes = ByteBuffer.wrap(text.getBytes(ISO_8859_1));
         FIXTimestamp sent = new FIXTimestamp();
-        var parser = new FIXMessageParser(FIXConfig.DEFAULTS, parsed -> parsed.valueOf(52).asTimestamp(sent));
+        var parser = new FIXMessageParser(
+                FIXConfig.DEFAULTS, parsed -> parsed.valueOf(52).asTimestamp(sent));
         time("Philadelphia, with no dictionary", () -> parser.parse(bytes.clear()) ? sent.getYear() : 0);
     }
 
