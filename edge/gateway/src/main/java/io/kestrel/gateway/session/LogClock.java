@@ -6,8 +6,12 @@ package io.kestrel.gateway.session;
  * that leaves doubt, the later time is taken, so that no delay can make a request late.
  */
 final class LogClock {
-    private boolean known;
-    private boolean current;
+    /** Counts the changes of leader. */
+    private long reign;
+
+    /** The last reign whose leader has told its time, or -1. */
+    private long toldReign = -1;
+
     private long offsetMs;
 
     static long millisOf(long nanoTime) {
@@ -20,21 +24,29 @@ final class LogClock {
         }
         long leastMs = entryMs - millisOf(nowNs) - 1;
         long mostMs = entryMs - millisOf(sentNs) + 1;
-        if (!known || offsetMs < leastMs || offsetMs > mostMs) {
+        if (toldReign < 0 || offsetMs < leastMs || offsetMs > mostMs) {
             offsetMs = mostMs;
         }
-        known = true;
-        current = true;
+        toldReign = reign;
     }
 
     /** The next leader may be of a restored group, under older rules. */
     void onLeaderChange() {
-        current = false;
+        reign++;
     }
 
     /** Whether the present leader has told its time, which it does only under rules that know deadlines. */
     boolean isCurrent() {
-        return current;
+        return wasToldSince(reign);
+    }
+
+    long reign() {
+        return reign;
+    }
+
+    /** The same for the leader of an earlier {@link #reign}, or any after it. */
+    boolean wasToldSince(long earlierReign) {
+        return toldReign >= earlierReign;
     }
 
     long timeAt(long nanoTime) {

@@ -87,7 +87,8 @@ public final class Session {
     private @Nullable Resends resends;
 
     private final @Nullable TraderClock clock;
-    private boolean hasDeadlines;
+    /** The {@link LogClock#reign} in which its login was sent. */
+    private long loginReign = Long.MAX_VALUE;
 
     Session(Sessions sessions, Identity identity, TraderMessage.Logon logon, TraderPort port, long openedNs) {
         this.sessions = sessions;
@@ -189,8 +190,7 @@ public final class Session {
 
     /** Rules go back only with a restore, which ends the session. */
     private boolean takesDeadlines() {
-        hasDeadlines = hasDeadlines || (group != null && group.submitter.clock.isCurrent());
-        return hasDeadlines;
+        return group != null && group.submitter.clock.wasToldSince(loginReign);
     }
 
     /** Like {@link #submit}, for a request whose deadline goes by the clock that the logon named, if it named one. */
@@ -455,6 +455,7 @@ public final class Session {
             watch.ask();
         } else if (!closed) {
             loginSent = true;
+            loginReign = requireNonNull(group).submitter.clock.reign();
             requireNonNull(group)
                     .logIn(
                             account,

@@ -80,6 +80,23 @@ class DeadlinesTest {
     }
 
     @Test
+    void aSessionsFirstOrderKeepsItsDeadlineWhileThereIsNoLeader() {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
+        floor.world.runFor(100 * World.MILLIS);
+        List<Host> members = floor.exchange.group("oms-1").hosts();
+        members.forEach(Host::crash);
+        floor.world.runFor(100 * World.MILLIS);
+
+        alice.order(1, true, GTC);
+        floor.world.runFor((DEADLINE_MS + 100) * World.MILLIS);
+        members.forEach(Host::start);
+        floor.await("it is answered", () -> alice.answers.size() == 1);
+
+        assertThat(alice.disconnects).isEmpty();
+        assertThat(alice.answers).containsExactly(Outcome.EXPIRED);
+    }
+
+    @Test
     void aTraderIsNotSlowedForBeingLate() {
         Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
         rest(alice);
