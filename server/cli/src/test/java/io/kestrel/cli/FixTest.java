@@ -73,8 +73,10 @@ class FixTest extends SharedVenue {
             fix.expect("150=8 39=8 11=a 103=1");
             fix.send("D", "11=b 55=DEC/USD 54=1 40=2 44=1.02 38=1");
             assertThat(field(fix.expect("150=8 11=b"), Text.FIELD)).contains("multiple of 0.05");
-            fix.send("D", "11=c 55=I1 54=1 40=1 38=1");
-            fix.expect("150=8 11=c 103=11");
+            fix.send("D", "11=c 55=I1 54=1 40=P 38=1");
+            assertThat(field(fix.expect("150=8 11=c 103=11"), Text.FIELD)).startsWith("OrdType must be");
+            fix.send("D", "11=unbanded 55=I1 54=1 40=1 38=1");
+            fix.expect("150=8 39=8 11=unbanded 103=99 58=invalid_price");
             fix.send("D", "11=d 55=I1 54=1 40=2 44=1000000 38=1000000");
             fix.expect("150=8 39=8 11=d 103=3 58=insufficient_funds");
             fix.send("D", "11=e 55=I1 54=1 40=2 44=1 38=1");

@@ -9,15 +9,19 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The JDK's WebSocket client. Its JSON is written with single quotes. */
+/** The JDK's WebSocket client, which keeps its session alive as a trader must. Its JSON is written with single quotes. */
 final class JsonTrader implements WebSocket.Listener, AutoCloseable {
     private static final ObjectMapper JSON = new ObjectMapper();
+    private static final Executor NEXT_BEAT = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
 
     private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
     private final StringBuilder partial = new StringBuilder();
@@ -58,6 +62,9 @@ final class JsonTrader implements WebSocket.Listener, AutoCloseable {
     public @Nullable CompletionStage<?> onText(WebSocket from, CharSequence text, boolean last) {
         partial.append(text);
         if (last) {
+            if (partial.toString().startsWith("{\"type\":\"logged_on\"")) {
+                keepAlive(from);
+            }
             if (!partial.toString().startsWith("{\"type\":\"heartbeat\"")) {
                 received.add(partial.toString());
             }
@@ -67,6 +74,12 @@ final class JsonTrader implements WebSocket.Listener, AutoCloseable {
             from.request(1);
         }
         return null;
+    }
+
+    /** A Pong counts as a heartbeat, and may be sent while a text is being sent. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A closed socket fails the send, which ends the beats.
+    private static void keepAlive(WebSocket socket) {
+        NEXT_BEAT.execute(() -> socket.sendPong(ByteBuffer.allocate(0)).thenAccept(JsonTrader::keepAlive));
     }
 
     @Override

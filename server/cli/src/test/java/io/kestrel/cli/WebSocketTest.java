@@ -61,7 +61,8 @@ class WebSocketTest extends SharedVenue {
                             + "'frozen':'3000000000','frozen_amount':'3000.000000'}]}");
             json.send("{'type':'get_instruments','after':6}")
                     .expect("{'instruments':[{'id':7,'symbol':'ETH-EUR','tick':'0.01','lot':'0.0001','state':'open',"
-                            + "'retired':false,'base':201,'quote':202,'base_symbol':'ETH','quote_symbol':'EUR'}]}");
+                            + "'retired':false,'base':201,'quote':202,'base_symbol':'ETH','quote_symbol':'EUR',"
+                            + "'phase':'continuous','band_bps':0}]}");
             json.send("{'type':'get_assets','after':201}")
                     .expect("{'assets':[{'asset':202,'symbol':'EUR','decimals':6,'unit':'0.000001'}],'more':false}");
         }
