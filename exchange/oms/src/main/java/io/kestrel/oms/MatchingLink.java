@@ -52,7 +52,10 @@ final class MatchingLink {
     /** The matching groups that it has gone to. */
     private final BitSet sentTo = new BitSet();
 
-    /** By matching group: the version of the rules that its latest receipt named, 4 for any before the fifth, or zero for no receipt. */
+    /**
+     * By matching group: the version of the rules that its latest receipt named, or 4 for any before the fifth. Until its first
+     * receipt it is 4 if this group has been upgraded, and otherwise zero.
+     */
     private final LongArray rules;
 
     private final MatchingClocks clocks;
@@ -84,12 +87,17 @@ final class MatchingLink {
         }
     }
 
-    /** Whether a group was under earlier rules than the fifth when it was last heard of. */
+    /** Whether a group may be under earlier rules than the fifth, and so would drop a request that has a prefix. */
     boolean isOlder(int group) {
         return rules.get(group) == 4;
     }
 
-    /** For a setting that matching must enforce. A group that has sent no receipt is for the caller to ask. */
+    /** The fee rates that would go to matching with a request. */
+    long ratesFor(Incoming request, long accountAddress) {
+        return state.fees.ratesOf(accountAddress) & -request.entersOrder();
+    }
+
+    /** For a setting that matching must enforce. */
     void requireRules5() {
         for (int group : state.venue.matchingGroups()) {
             refuseIf(
@@ -98,13 +106,13 @@ final class MatchingLink {
         }
     }
 
-    void startRules5() {
+    void startRules5(int rulesBefore) {
         protection.startRules5();
         state.venue.matchingGroups().forEach(this::handOver);
-        // Only an upgrade finds groups here. They count as older until they have answered.
-        for (int group : state.venue.matchingGroups()) {
-            rules.set(group, 4);
-            states.greet(group);
+        // After an upgrade every group counts as older until it has answered, even one that has no instrument yet.
+        if (rulesBefore > 1 || !state.venue.matchingGroups().isEmpty()) {
+            IntStream.rangeClosed(1, Instrument.MAX_MATCHING_GROUP).forEach(group -> rules.set(group, 4));
+            state.venue.matchingGroups().forEach(states::greet);
         }
     }
 
@@ -116,9 +124,12 @@ final class MatchingLink {
 
     /** After a listing, which may have given a matching group its first instrument. */
     void openNewStreams() {
-        boolean added = state.venue.matchingGroups().stream().anyMatch(group -> orders[group] == null);
+        List<Integer> added = state.venue.matchingGroups().stream()
+                .filter(group -> orders[group] == null)
+                .toList();
         openStreams();
-        if (added) {
+        added.stream().filter(this::isOlder).forEach(states::greet);
+        if (!added.isEmpty()) {
             states.passOnVenue();
         }
     }
@@ -152,7 +163,7 @@ final class MatchingLink {
             boolean mayExpire = request.hasPrice() != 0 && hasRules5(group);
             request.deadlineMs = mayExpire ? clocks.translate(group, request.deadlineMs) : 0;
         }
-        long rates = state.fees.ratesOf(accountAddress) & -request.entersOrder();
+        long rates = ratesFor(request, accountAddress);
         request.makerRate = FeeSchedules.maker(rates);
         request.takerRate = FeeSchedules.taker(rates);
         Writer out = outbox.begin();

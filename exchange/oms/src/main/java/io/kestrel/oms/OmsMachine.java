@@ -335,7 +335,7 @@ public final class OmsMachine implements Machine {
             closings.beginMarks(timeMs);
         }
         if (before < 5 && version >= 5) {
-            matching.startRules5();
+            matching.startRules5(before);
         }
     }
 

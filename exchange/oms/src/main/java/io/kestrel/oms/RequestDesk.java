@@ -9,6 +9,7 @@ final class RequestDesk {
     private final Venue venue;
     private final SentRequests sent;
     private final MatchingLink matching;
+    private final AccountCursor account;
     private final RequestNumbers numbers;
     private final IdleRequests idle;
     private final OrderDesk orders;
@@ -20,6 +21,7 @@ final class RequestDesk {
         sent = state.sent;
         this.matching = matching;
         OrderCursor order = new OrderCursor(state);
+        account = order.account;
         numbers = new RequestNumbers(state, order.account, matching, reporter);
         idle = new IdleRequests(state, order.account);
         orders = new OrderDesk(state, order);
@@ -76,7 +78,7 @@ final class RequestDesk {
         }
     }
 
-    /** The checks that do not depend on the account. A target is not judged: only the book knows if it is open. */
+    /** The checks that need none of the account's funds or orders. A target is not judged: only the book knows if it is open. */
     private Outcome screen(Incoming request, int group) {
         if (group == 0) {
             return Outcome.UNKNOWN_INSTRUMENT;
@@ -89,6 +91,9 @@ final class RequestDesk {
         }
         if (request.hasTerms() && (request.hasInvalidTerms() || matching.isOlder(group))) {
             return Outcome.INVALID_OPTIONS;
+        }
+        if (matching.isOlder(group) && matching.ratesFor(request, account.address()) != 0) {
+            return Outcome.HALTED;
         }
         return venue.isUnrestricted(request.instrument, group) && sent.waiting(group) < SentRequests.MAX_WAITING
                 ? Outcome.ACCEPTED
