@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ public final class Distributor implements MarketData {
 
     /** Nothing tells of room in a socket, so those that are full are looked at this often. */
     private static final long LOOK_NS = 5_000_000;
+
+    private static final long SYMBOLS_NS = 500_000_000;
 
     /** Tells topics apart. */
     record Name(int instrument, Channel channel) {
@@ -63,6 +66,7 @@ public final class Distributor implements MarketData {
     private final Queue<Post> posts = new ConcurrentLinkedQueue<>();
     private final AtomicLong postedBytes = new AtomicLong();
     private long nowNs;
+    private long symbolsCheckedNs;
     private long keptBytes;
     private long gaps;
 
@@ -86,6 +90,7 @@ public final class Distributor implements MarketData {
         this.sliceNs = sliceNs;
         this.mostKeptBytes = mostKeptBytes;
         nowNs = clockNs.getAsLong();
+        symbolsCheckedNs = nowNs;
         delays = new Delays(nowNs);
     }
 
@@ -132,6 +137,10 @@ public final class Distributor implements MarketData {
 
     /** Works for one slice, and returns whether more is due. */
     boolean poll(long turnNs) {
+        if (turnNs - symbolsCheckedNs >= SYMBOLS_NS) {
+            symbolsCheckedNs = turnNs;
+            endRelisted();
+        }
         if (posts.isEmpty() && due.isEmpty() && full.isEmpty()) {
             nowNs = turnNs;
             waitNs = delays.meanNs(nowNs);
@@ -152,9 +161,9 @@ public final class Distributor implements MarketData {
         return !posts.isEmpty() || !due.isEmpty() || isLookDue();
     }
 
-    Topic topic(Listed listed, Channel channel) {
+    Topic topic(Listed listed, Channel channel, Function<String, Listed> listings) {
         return topics.computeIfAbsent(new Name(listed.id(), channel), name -> {
-            Topic topic = new Topic(this, listed, channel);
+            Topic topic = new Topic(this, listed, channel, listings);
             upstream.open(topic);
             return topic;
         });
@@ -186,6 +195,13 @@ public final class Distributor implements MarketData {
 
     void countSubscriptions(Channel channel, int change) {
         subscriptions.merge(channel, change, Integer::sum);
+    }
+
+    private void endRelisted() {
+        topics.values().stream()
+                .filter(Topic::hasLostItsSymbol)
+                .toList()
+                .forEach(topic -> topic.finish("the symbol now belongs to another instrument"));
     }
 
     private void take(Post post) {

@@ -84,7 +84,7 @@ final class Subscriber implements MarketData.Subscriptions {
             outlet.send(reply("unsubscribed", symbol, channel));
         } else if (old != null || fits) {
             // The new one comes first, so that the topic stays open.
-            Interest interest = new Interest(this, distributor.topic(listed, channel), from);
+            Interest interest = new Interest(this, distributor.topic(listed, channel, listings), from);
             interest.topic.add(interest);
             remove(old);
             add(name, interest);

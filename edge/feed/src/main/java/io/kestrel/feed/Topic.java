@@ -3,6 +3,7 @@ package io.kestrel.feed;
 import io.kestrel.gateway.session.Listed;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ final class Topic {
     final Channel channel;
 
     private final Distributor distributor;
+    private final Function<String, Listed> listings;
     private final List<Interest> interests = new ArrayList<>();
     private final List<Update> updates = new ArrayList<>();
 
@@ -31,7 +33,8 @@ final class Topic {
 
     private @Nullable String endCause;
 
-    Topic(Distributor distributor, Listed listed, Channel channel) {
+    Topic(Distributor distributor, Listed listed, Channel channel, Function<String, Listed> listings) {
+        this.listings = listings;
         this.distributor = distributor;
         this.listed = listed;
         this.channel = channel;
@@ -48,12 +51,18 @@ final class Topic {
     }
 
     void postEnd(String cause) {
-        distributor.post(0, timeNs -> {
-            endCause = cause;
-            dropBefore(end());
-            distributor.forget(this);
-            interests.forEach(Interest::wake);
-        });
+        distributor.post(0, timeNs -> finish(cause));
+    }
+
+    void finish(String cause) {
+        endCause = cause;
+        dropBefore(end());
+        distributor.forget(this);
+        interests.forEach(Interest::wake);
+    }
+
+    boolean hasLostItsSymbol() {
+        return listings.apply(listed.symbol()).id() != listed.id();
     }
 
     /** Why there will be no more updates, or null. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.gateway.session.Listed;
 import io.kestrel.gateway.text.MemoryPool;
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import io.kestrel.websocket.Fields;
@@ -28,6 +30,7 @@ class DistributorTest implements Upstream {
     private long nowNs;
     private long writeNs = WRITE_NS;
     private int updates;
+    private Listed listed = Books.LISTED;
     private final Distributor distributor = new Distributor(
             this, () -> nowNs, Runnable::run, new MemoryPool(0), Distributor.BESIDE_ORDERS_NS, KEPT_BYTES);
 
@@ -175,6 +178,19 @@ class DistributorTest implements Upstream {
         assertThatThrownBy(() -> socket.send("subscribe", "orders")).hasMessageContaining("must be one of book,");
     }
 
+    @Test
+    void aSymbolThatGoesToAnotherInstrumentIsAGap() {
+        Socket socket = subscriber("book");
+        runForMs(2_000);
+        assertThat(socket.got).containsExactly("page 0");
+        listed = Listed.of(new Instrument(2, "A/B", "0.5", "0.1", 1));
+        runForMs(1_000);
+
+        assertThat(socket.got).containsExactly("page 0", "book_gap the symbol now belongs to another instrument");
+        socket.send("subscribe", "book");
+        assertThat(topics).singleElement().matches(topic -> topic.listed.id() == 2);
+    }
+
     private Socket subscriber(String channel) {
         Socket socket = new Socket().send("subscribe", channel);
         distributor.poll(nowNs);
@@ -218,7 +234,7 @@ class DistributorTest implements Upstream {
 
         Socket send(String type, String channel) {
             Fields message = Fields.parse("{\"symbol\":\"A/B\",\"channel\":\"" + channel + "\"}");
-            subscriptions.take(type, message, symbol -> Books.LISTED);
+            subscriptions.take(type, message, symbol -> listed);
             return this;
         }
 
