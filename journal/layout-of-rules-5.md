@@ -96,6 +96,7 @@ stops and expiries are refused until every group has.
 | `Result`, a fill | The maker's rate at 13, in zigzag, and the taker's at 14 | 4 |
 | `Result`, a cancel | The reason at 15; 0 if its trader asked | 1 |
 | `Result`'s head | Bit 5 is a third bit of the kind. A reduction can take no new field, since its length tells it from an amend | 0 |
-| `Addressees` | Bit 6 of the head: a lag for `group` follows, as for the maker's. A stop may be triggered by another group's request | 1 to 3 |
+| `Addressees` | Bit 6 of the head: no request of the account caused it. A stop may be triggered by another group's request | 0 |
+| `Result`, such a fill or cancel | A lag for `group` at 16, as for the maker's. It must come [last](bug-old-readers-misread-indirect-results.md) | 1 to 3 |
 | `Trade` | The same two rates at 13 and 14 | 4 |
 | `Report` | A fill's fee at 25, in zigzag, and its asset at 26; a cancel's reason at 27. Kinds 12 to 15 are free | about 4; 1 |

@@ -23,9 +23,6 @@ public final class Addressees {
     /** The result's account did not send what has its sequence: a stop was triggered, or the venue has acted. */
     public boolean indirect;
 
-    /** Only in an indirect result: as {@link #makerLag}, for {@link #group}. */
-    public long lag;
-
     /** The maker's group if it is another, or else 0. */
     public int makerGroup;
 
@@ -63,9 +60,6 @@ public final class Addressees {
             out.u8(head | NAMED | TWO).u8(group).u8(makerGroup);
             out.varint(back).varint(makerBack).varint(makerLag);
         }
-        if (indirect && group != 0) {
-            out.varint(lag);
-        }
     }
 
     /** Reads from the start of a result, and returns its first byte. */
@@ -73,7 +67,6 @@ public final class Addressees {
         int head = in.u8();
         group = 0;
         makerGroup = 0;
-        lag = 0;
         indirect = isIndirect(head);
         if ((head & NAMED) != 0) {
             boolean two = (head & TWO) != 0;
@@ -82,7 +75,6 @@ public final class Addressees {
             back = in.varint();
             makerBack = two ? in.varint() : 0;
             makerLag = two ? in.varint() : 0;
-            lag = indirect ? in.varint() : 0;
         }
         return head;
     }

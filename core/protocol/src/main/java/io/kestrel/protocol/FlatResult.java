@@ -112,7 +112,7 @@ public final class FlatResult {
         return Math.max(at - start, takerBytes) <= Integer.BYTES && at + takerBytes == end;
     }
 
-    @EveryField(of = Result.class)
+    @EveryField(of = Result.class, except = "lag")
     public void set(Result result) {
         kind = result.kind.ordinal();
         sequence = result.sequence;

@@ -20,6 +20,8 @@ public final class Report {
     /** A resend of one of an account's latest this many requests gets its original answer. */
     public static final int RESEND_WINDOW = 64;
 
+    private static final Outcome[] OUTCOMES = Outcome.values();
+
     /** What is reported. The first six kinds, {@link #AMENDED} and {@link #TRANSFERRED} are numbered. */
     public enum Kind {
         /** Has request, group and sequence. */
@@ -217,12 +219,30 @@ public final class Report {
 
     /** Writes the fields of its kind, and ignores the others. */
     public void write(Writer out) {
+        if (outcome == Outcome.TOO_SMALL || outcome == Outcome.TOO_LARGE) {
+            writeSizeRefusal(out);
+        } else {
+            ReportWire.write(this, out);
+        }
+    }
+
+    /** A trader of any release can get one, so it is an invalid quantity with the exact outcome added at the end. */
+    private void writeSizeRefusal(Writer out) {
+        Outcome exact = outcome;
+        outcome = Outcome.INVALID_QUANTITY;
         ReportWire.write(this, out);
+        outcome = exact;
+        if (kind == Kind.RESENT || (kind == Kind.REFUSED && timeMs != 0)) {
+            out.u8(exact.ordinal());
+        }
     }
 
     /** Fields that the kind does not use become zero. */
     public Report read(Reader in) {
         ReportWire.read(this, in);
+        if (outcome == Outcome.INVALID_QUANTITY && in.remaining() > 0) {
+            outcome = in.choice(OUTCOMES);
+        }
         return this;
     }
 

@@ -89,9 +89,17 @@ public final class Result {
     @Wire(at = 15, in = "CANCELLED", presence = ADDED)
     public CancelReason reason = CancelReason.REQUESTED;
 
+    /** Only in an indirect result: as {@link Addressees#makerLag}, for the group of {@link #account}. */
+    @Wire(
+            at = 16,
+            in = {"FILL", "CANCELLED"},
+            presence = ADDED,
+            size = WIDE)
+    public long lag;
+
     /** The last sequence that one of its addressees had been given when it arose. */
     public long sequenceFor(int omsGroup) {
-        return Math.max(0, sequence - (to.makerGroup == omsGroup ? to.makerLag : to.lag));
+        return Math.max(0, sequence - (to.makerGroup == omsGroup ? to.makerLag : lag));
     }
 
     public void write(Writer out) {

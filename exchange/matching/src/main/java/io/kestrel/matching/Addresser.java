@@ -96,7 +96,7 @@ final class Addresser {
         Addressees to = result.to;
         to.group = to.indirect ? groupOf(result.account) : group;
         to.back = link(to.group);
-        to.lag = lag(to.group, result);
+        result.lag = lag(to.group, result);
         int makerGroup = result.kind == Result.Kind.FILL ? groupOf(result.makerAccount) : to.group;
         to.makerGroup = makerGroup == to.group ? 0 : makerGroup;
         if (to.makerGroup != 0) {

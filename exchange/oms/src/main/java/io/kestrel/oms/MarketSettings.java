@@ -102,14 +102,13 @@ final class MarketSettings {
         throw new NoOtherCase(change);
     }
 
-    /** Judges an order, or an amend's new terms. A market order has a value only if it names its cash, and then perhaps no quantity. */
+    /** Judges an order, or an amend's new terms. A market order has a value only if it names its cash. */
     Outcome judgeSize(Incoming request) {
         int row = anySizes.get(0) == 0 ? Pool.NONE : rows.find(request.instrument, 0);
         if (row == Pool.NONE) {
             return Outcome.ACCEPTED;
         }
-        boolean byCash = request.isMarket() && request.price != 0 && request.quantity >= request.price;
-        Outcome lots = byCash ? Outcome.ACCEPTED : judge(request.quantity, row, MIN_LOTS, MAX_LOTS);
+        Outcome lots = judge(request.quantity, row, MIN_LOTS, MAX_LOTS);
         if (lots != Outcome.ACCEPTED || request.price == 0) {
             return lots;
         }

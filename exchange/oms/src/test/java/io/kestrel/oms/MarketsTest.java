@@ -3,15 +3,19 @@ package io.kestrel.oms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.kestrel.protocol.Block;
 import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.FeeRates;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Phase;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Sizes;
+import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TradingState;
 import java.util.HashMap;
@@ -51,6 +55,24 @@ class MarketsTest {
     }
 
     @Test
+    void aReaderThatKnowsNoSizesSeesAnInvalidQuantity() {
+        set(new OmsChange.SetSizes(1, new Sizes(5, 100, 0, 0)));
+        one.buy(1, 1, 4);
+        one.buy(1, 1, 101);
+        List<Outcome> seen = TestStream.decode(oms(1).stream(Streams.reports(1)).all(), in -> {
+            in.varint();
+            if (Reader.choice(Report.Kind.values(), in.u8() & 15) != Report.Kind.REFUSED) {
+                return Outcome.ACCEPTED;
+            }
+            in.varint();
+            in.varint();
+            return in.choice(Outcome.values());
+        });
+        assertThat(seen).endsWith(Outcome.INVALID_QUANTITY, Outcome.INVALID_QUANTITY);
+        assertThat(one.refusals()).containsExactly(Outcome.TOO_SMALL, Outcome.TOO_LARGE);
+    }
+
+    @Test
     void aSweepStopsAtTheEdgeAsItStoodAndTheBandThenFollows() {
         set(new OmsChange.SetBand(1, 1_000, 100));
         LongStream.of(95, 90, 85, 1).forEach(price -> one.buy(1, price, 1));
@@ -85,6 +107,45 @@ class MarketsTest {
                 .matches(report -> report.reason == CancelReason.PRICE_BAND && report.cause == 0);
         assertThat(two.openOrders()).containsExactly(2L);
         assertSound();
+    }
+
+    @Test
+    void aResultThatNoRequestCausedKeepsTheLayoutThatOlderReadersKnow() {
+        two.sell(1, 1, 9);
+        exchange.drain();
+        set(new OmsChange.SetBand(1, 1_000, 100));
+        Block results = exchange.output("results-1").all();
+
+        assertThat(TestStream.decode(results, in -> {
+                    in.u8();
+                    long group = in.u8();
+                    in.varint(); // The distance back.
+                    in.varint(); // The sequence.
+                    return List.of(group, in.varint(), in.varint(), in.varint(), in.varint());
+                }))
+                .as("group, instrument, account, request and lots")
+                .containsExactly(List.of(2L, 1L, 2L, 1L, 9L));
+        assertThat(TestStream.decode(results, in -> new Result().read(in)))
+                .singleElement()
+                .matches(result -> result.sequence > 1 && result.sequenceFor(2) == 1);
+    }
+
+    @Test
+    void aBuyByCashMustNameAQuantityWithinTheGreatest() {
+        set(new OmsChange.SetBand(1, 1_000, 100));
+        set(new OmsChange.SetSizes(1, new Sizes(0, 1, 0, 0)));
+        one.sell(1, 100, 1);
+        one.sell(1, 100, 1);
+        exchange.drain();
+        for (long lots : new long[] {200, 1}) {
+            Request buy = two.order(1, true, 200, lots);
+            buy.options = Request.MARKET;
+            buy.tif = TimeInForce.IOC;
+            two.send(buy);
+        }
+        exchange.drain();
+        assertThat(two.refusals()).containsExactly(Outcome.TOO_LARGE);
+        assertThat(story(one)).containsExactly("1 at 100");
     }
 
     @Test

@@ -201,8 +201,9 @@ class OpenVenueTest {
             String order = "{'type':'new','symbol':'BTC-USD','side':'buy',";
             json.send(order + "'request':1,'market':true,'quantity':'1'}").expect("{'type':'refused'}");
             test.ok("bands --instrument 11 --bps 100 --reference 60000");
-            test.ok("sizes --instrument 11 --min-value 10 --max-quantity 5");
-            assertThat(test.ok("instruments")).anyMatch(row -> row.endsWith(",continuous,100,0,5.0000,10.000000,0"));
+            test.ok("sizes --instrument 11 --min-value 10 --max-value 300000");
+            assertThat(test.ok("instruments"))
+                    .anyMatch(row -> row.endsWith(",continuous,100,0,0,10.000000,300000.000000"));
             json.send(order + "'request':2,'price':'60000','quantity':'0.0001'}")
                     .expect("{'outcome':'too_small'}");
             fix.send("D", "11=big 55=BTC-USD 54=1 40=2 44=60000 38=6");

@@ -99,7 +99,7 @@ public final class StreamCsv {
 
     @EveryField(
             of = Result.class,
-            except = {"to", "takerBuys"})
+            except = {"lag", "to", "takerBuys"})
     private void result(StringBuilder row) {
         result.read(message);
         boolean fill = result.kind == Result.Kind.FILL;
