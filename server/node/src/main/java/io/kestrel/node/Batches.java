@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Writer;
@@ -7,6 +8,7 @@ import io.kestrel.replication.Leadership;
 import io.kestrel.stream.Applied;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Proposer;
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,7 +26,9 @@ final class Batches {
      * Entries are so many syncs apart. Each causes a dozen syncs along its path, three of them here, and closer entries would only
      * queue behind each other's. A round trip is left out, since entries share no queue for that. See journal/log-agent.md.
      */
-    private static final int GAP_SYNCS = 3;
+    private static final LongSupplier GAP = Knobs.of("gap", 30);
+
+    private static final LongSupplier FLOOR = Knobs.of("floor", 0);
 
     private record Part(Session gateway, int bytes) {}
 
@@ -78,7 +82,7 @@ final class Batches {
         if (parts.isEmpty()) {
             return;
         }
-        long gapNs = GAP_SYNCS * replica.steadySyncNs();
+        long gapNs = Math.max(FLOOR.getAsLong() * 1000, GAP.getAsLong() * replica.steadySyncNs() / 10);
         if (nowNs - proposedNs >= gapNs) {
             proposedNs = nowNs;
             propose();
