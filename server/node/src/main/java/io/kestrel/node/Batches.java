@@ -82,7 +82,7 @@ final class Batches {
         if (parts.isEmpty()) {
             return;
         }
-        long gapNs = Math.max(FLOOR.getAsLong() * 1000, GAP.getAsLong() * replica.steadySyncNs() / 10);
+        long gapNs = Math.max(FLOOR.getAsLong() * 1000, replica.steadySyncNs() + Math.min((GAP.getAsLong() - 10) * replica.steadySyncNs() / 10, GAP.getAsLong() > 30 ? 3_000_000 : 1_000_000));
         if (nowNs - proposedNs >= gapNs) {
             proposedNs = nowNs;
             propose();
