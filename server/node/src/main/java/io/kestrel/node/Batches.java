@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Writer;
@@ -8,7 +7,6 @@ import io.kestrel.replication.Leadership;
 import io.kestrel.stream.Applied;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Proposer;
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,12 +21,11 @@ final class Batches {
     private static final int ENTRY_BYTES = 16 << 10;
 
     /**
-     * Entries are so many syncs apart. Each causes a dozen syncs along its path, three of them here, and closer entries would only
-     * queue behind each other's. A round trip is left out, since entries share no queue for that. See journal/log-agent.md.
+     * Entries are a sync apart, since a closer one would wait for the disk anyway, and then two syncs more. Each causes a dozen syncs
+     * along its path, and fewer of those are quicker. What that saves is wake-ups, so a slow disk makes it worth no more than this.
+     * A round trip is left out, since entries share no queue for it. See journal/log-agent.md.
      */
-    private static final LongSupplier GAP = Knobs.of("gap", 30);
-
-    private static final LongSupplier FLOOR = Knobs.of("floor", 0);
+    private static final long MOST_EXTRA_GAP_NS = 2_000_000;
 
     private record Part(Session gateway, int bytes) {}
 
@@ -82,7 +79,8 @@ final class Batches {
         if (parts.isEmpty()) {
             return;
         }
-        long gapNs = Math.max(FLOOR.getAsLong() * 1000, replica.steadySyncNs() + Math.min((GAP.getAsLong() - 10) * replica.steadySyncNs() / 10, GAP.getAsLong() > 30 ? 3_000_000 : 1_000_000));
+        long syncNs = replica.steadySyncNs();
+        long gapNs = syncNs + Math.min(2 * syncNs, MOST_EXTRA_GAP_NS);
         if (nowNs - proposedNs >= gapNs) {
             proposedNs = nowNs;
             propose();

@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import io.kestrel.platform.Knobs;
 import io.kestrel.bus.BusMachine;
 import io.kestrel.client.Caller;
 import io.kestrel.config.ClusterConfig;
@@ -31,7 +30,6 @@ import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outboxes;
 import io.kestrel.stream.Proposer;
 import io.kestrel.stream.Repairer;
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
@@ -322,32 +320,20 @@ public final class Node {
         }
     }
 
-    private static final LongSupplier RELAY = Knobs.of("relay", 0);
-
     private boolean run(long nowNs) {
-        Knobs.leading = lead.isHeld();
-        Knobs.mark("");
         lead.notice();
         routes.flushIntakes();
         replica.receive(nowNs);
         noticeAdmission();
         batches.poll(nowNs);
-        if (RELAY.getAsLong() == 1 && lead.isHeld() && replica.name().startsWith("bus")) {
-            feeds.poll(nowNs, revocations);
-            platform.network().flush();
-        }
         replica.forward(nowNs);
-        Knobs.mark("Fwd");
         lookAtMachine(nowNs);
-        Knobs.mark("Look");
         boolean more = replica.apply(nowNs);
-        Knobs.mark("Deliver");
         // Applying can confirm a new leader's state, or dispute it.
         lead.notice();
         more |= routes.poll(nowNs);
         more |= feeds.poll(nowNs, revocations);
 
-        Knobs.mark("Routes");
         detour.poll(nowNs);
         replica.handovers().setDiskPressure(pressures.ofOwnDisk());
         replica.setSpareDiskBytes(pressures.spareDiskBytes());
@@ -359,7 +345,6 @@ public final class Node {
         buffers.poll(nowNs);
         repairer.poll(nowNs);
         more |= port.poll(nowNs);
-        Knobs.mark("Rest");
         return more;
     }
 

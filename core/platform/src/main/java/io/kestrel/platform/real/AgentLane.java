@@ -2,7 +2,6 @@ package io.kestrel.platform.real;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Agent;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Link;
@@ -14,7 +13,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -34,7 +32,6 @@ final class AgentLane implements Agent {
     /** About what it costs to sleep on the lock and be woken. */
     private static final long SPIN_NS = 30_000;
 
-    private static final LongSupplier YIELD = Knobs.of("yield", 0);
     private final EventLoop loop;
     private final ReentrantLock lock;
     private final Unwritten unwritten;
@@ -100,14 +97,9 @@ final class AgentLane implements Agent {
     @Override
     @SuppressWarnings("LockNotBeforeTry")
     public void aside(Runnable work) {
-        Knobs.mark("Snap");
         lock.unlock();
         try {
-            if (YIELD.getAsLong() == 1) {
-                Thread.yield();
-            }
             work.run();
-            Knobs.mark("Apply");
         } finally {
             lock.lock();
         }

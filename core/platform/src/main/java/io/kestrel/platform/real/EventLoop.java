@@ -1,6 +1,5 @@
 package io.kestrel.platform.real;
 
-import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Agent;
 import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.DutyCycle;
@@ -13,7 +12,6 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Inet4Address;
@@ -48,8 +46,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private static final long DO_NOT_BLOCK = -1;
     private static final long TASK_SLICE_NS = 1_000_000;
     private static final long NO_TASKS = -1;
-    private static final LongSupplier LINGER = Knobs.of("linger", 1000);
-    private static final LongSupplier EARN = Knobs.of("earn", 0);
+    private static final long LINGER_NS = 1_000_000;
     private static final long PAUSE_NS = 2 * DutyCycle.TICK_NS;
 
     /** The duty cycles run again after this many sockets, however many more are ready. */
@@ -73,7 +70,6 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private long writtenNs = readNs;
     private volatile boolean failed;
     private boolean lingers;
-    private long crowdedUntilNs = System.nanoTime();
     private long wakeByNs = readNs;
     private boolean hasDeadline;
     private final List<AgentLane> agents = new ArrayList<>();
@@ -399,7 +395,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         if (!busy) {
             pace.rest(helpSiblings);
         }
-        int events = !busy && lingers && LINGER.getAsLong() > 0 && polledNs - crowdedUntilNs >= 0 ? pollUntil(byDeadline(polledNs + LINGER.getAsLong() * 1000)) : 0;
+        int events = !busy && lingers ? pollUntil(byDeadline(polledNs + LINGER_NS)) : 0;
         if (events == 0) {
             events = poll(busy || pace.isSpinning() ? DO_NOT_BLOCK : waitNs());
         }
@@ -448,14 +444,9 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         int events = poll(DO_NOT_BLOCK);
         while (events == 0 && nanoTime() - deadlineNs < 0) {
             // A thread that this loop has just woken, such as the log's, is often queued on this very core.
-            long yieldedNs = nanoTime();
             lock.unlock();
             Thread.yield();
             lock.lock();
-            long lostNs = nanoTime() - yieldedNs;
-            if (EARN.getAsLong() > 0 && lostNs > 1_000_000) {
-                crowdedUntilNs = yieldedNs + Math.min(lostNs, 5_000_000) * EARN.getAsLong();
-            }
             events = poll(DO_NOT_BLOCK);
         }
         return events;
