@@ -45,11 +45,23 @@ Our first rule brought a spare in when the other had taken 1.5 times the *spare'
 ## Batches
 
 Entries of requests are three of the leader's syncs apart. The time follows the syncs' mean down at once and up by 3% a sync, so that one stall does not
-widen the gap. The first request after a pause leaves at once.
+widen the gap. The first request after a pause leaves at once. The second and third sync count for at most 2 ms together, because spacing only pays
+where nodes share a disk and cores. The simulator, whose nodes share nothing, showed that. Cells are an answer's p50 / p99 in ms at 5,000/s, in one seed:
+
+| Syncs take up to | 0.1 ms | 1 ms | 10 ms | 0.1 ms, zones 2 ms apart | 1 ms, zones |
+| --- | --- | --- | --- | --- | --- |
+| The fixed timers | 3.0 / 4.5 | 5.7 / 8.2 | 30.6 / 40.4 | 12.8 / 15.1 | 14.5 / 17.9 |
+| No gap | 2.3 / 3.0 | 5.0 / 6.9 | 31.0 / 43.6 | 11.2 / 12.1 | 13.6 / 15.9 |
+| One sync | 2.3 / 3.1 | 5.1 / 7.0 | 32.1 / 44.8 | 11.3 / 12.1 | 13.8 / 17.6 |
+| Two | 2.3 / 3.1 | 5.4 / 7.5 | 32.6 / 45.5 | 11.3 / 12.2 | 13.9 / 16.3 |
+| Three, with no limit | 2.4 / 3.3 | 5.6 / 8.0 | 33.9 / 49.8 | 11.5 / 12.3 | 14.2 / 16.6 |
+
+So the slowest disks are still a tenth worse at p99 than before, probably because a commit no longer takes the quicker of two erratic followers. For this
+table a batch was closed when its write began. A simulated job runs at the end of its wait, which lets entries join a sync that is under way, and at first made any gap look costly.
 
 ## Each change by itself
 
-All variants [took turns within one run](order-path.md#measuring-on-a-noisy-host), for about 2.4 s each, at 300,000/s over 40,000 connections on 32 AMD EPYC cores.
+The switches are in 3b020c8a, with `scripts/variants`. All variants [took turns within one run](order-path.md#measuring-on-a-noisy-host), for about 2.4 s each, at 300,000/s over 40,000 connections on 32 AMD EPYC cores.
 Cells are a trade's p50 / p90 / p99 in ms from when it was sent, and only one column compares. The p99 of so short a time is mostly luck. Columns
 are headed by the seconds that the host withheld in 80.
 
@@ -82,3 +94,48 @@ The last row costs an answer 1.5 to 3 ms at the median, so it lost. Applying eve
 | Not at all, with real-time loops and agents | 5.6 / 8.0 / 14.0 | 5.5 / 7.5 / 16.9 | 4.6 |
 | 1 ms, with each replica confined to three cores | 5.4 / 7.5 / 10.9 | 5.5 / 7.0 / 9.4 | 5.5 |
 | 1 ms, with 11 cores for the replicas alone | 5.5 / 7.5 / 11.4 | 5.2 / 6.7 / 8.3 | 5.6 |
+
+Polling costs 1.2 cores and buys 0.8 ms at the median, with no difference at p99 that so short a run can show. It stayed, because it matters more on a bad host.
+
+## On a bad host
+
+One run each, of 4 to 13 s. The host withheld so much, and so unequally, that these say little about the two builds. The new one's figures include changes to the gateways.
+
+| A trade's p50 / p99 in ms, from when it was due | 0.4.0 | Withheld, s | After, with its variants mixed | Withheld, s |
+| --- | --- | --- | --- | --- |
+| 40,000 connections | 30.7 / 63.5; 14.2 cores | 135 | 16.0 / 50.9; 14.8 cores | 39 |
+| Free syncs, 200 connections | 4.7 / 13.2; 14.1 cores | 20 | 4.0 / 15.0; **17.2 cores** | 8 |
+| 40,000 connections, beside 12 busy loops | 26 / 1,330 | 15 | **102** / 409 | 26 |
+
+Beside the busy loops both builds fell behind, the generator by a second or two, and neither held an election. The new one's median was in applying, where its leader waited for a core.
+
+| In the first of those runs, from when it was sent | p50 / p90 / p99 | Replicas' cores | Kept |
+| --- | --- | --- | --- |
+| As built | 15.3 / 26.6 / 34.6 | 5.4 | |
+| The loop yields before it applies, for the threads that it has woken | 15.1 / 23.8 / 31.0 | 5.4 | No: within the noise |
+| The bus relays results before it sends to its followers | 14.1 / 29.0 / 38.9 | 5.3 | No |
+| Leaders poll for 0.1 ms | 16.8 / 28.7 / 40.0 | 4.7 | No |
+| They never poll, and yield | 16.8 / 35.4 / 65.8 | 4.4 | No |
+
+With free syncs, a least gap of 0.4 or 0.8 ms saved only 0.2 of the replicas' 6.4 cores. Beside the busy loops, not polling gave 33 / 140 / 190 against 58 / 146 / 179, and
+a leader that stopped polling whenever a yield had cost it a millisecond gained nothing. These switches are in the commit "Put polling, yielding and the gap between entries behind switches".
+
+## What is left
+
+The aim was half of 0.4.0's p99 on 9 cores, and it is missed. The middle tenth of trades on a quiet host, in ms:
+
+| Stage | Now | Least | Tried |
+| --- | --- | --- | --- |
+| Four commits | 3.0 | About 1.2: a write, a flush and two hops each | The agent, spares, fixed cores and real-time threads. The last two gain 0.1 a commit, and cannot be defaults |
+| Through a gateway to an entry | 1.25 | 0.3 | A smaller gap loses more in the commits than it gains here |
+| Four applies | 0.7 | | Applying no longer holds up an acknowledgement. A leader's input still waits for it |
+| Hops, and to the reader | 0.65 | 0.3 | Relaying first |
+
+A sync still needs two or three wake-ups after interrupts. In the trace, three quarters of those put the log's thread on a core that was busy, where the slowest tenth
+waited 0.2 ms, against 0.05 on an idle one.
+
+## Wrong guesses
+
+- That the disk's queue made a sync take 0.4 ms. Its two requests take 0.12.
+- That a follower's hand-offs were most of a commit. Removing both gains 0.05 to 0.1 ms of 0.9 on a quiet host, and 0.2 to 0.4 on a bad one.
+- That three scenarios which began to fail had found bugs. One counted on a follower hearing of commits late, one on a check entry's timing, and one on the length of a replay.
