@@ -14,7 +14,7 @@ The later changes, through **8a509d41**, were [checked by a model that did not w
 | `KafkaLostNamesTest`, K22, and `KafkaOldNamesTest`, K21 | Accepted. Both were expected failures that wanted a name back which no copy has. They now assert its purpose: no message goes in two sweeps, and deletion resumes once confirmed, which shows that it could have happened. K22 gains a forced admission. That a name returns by itself is no longer asked |
 | `KafkaConsumersUpgradeTest` | Accepted, for a product that does less: a consumer without a key no longer opens under 0.4.0's leader, and the refusal is asserted. All later assertions are unchanged. So no test has such a consumer running through an upgrade |
 
-That model then changed three tests itself, which **another has yet to check**. `KafkaLostTailTest`'s two for K23, one an expected failure, became one that loses 20,000 offsets and must pass.
+That model then changed three tests itself, which [another has since checked](#changed-after-8a509d41). `KafkaLostTailTest`'s two for K23, one an expected failure, became one that loses 20,000 offsets and must pass.
 `KafkaFaultTest.aClusterFromBeforeARestore...` now allows the old cluster no fence, where it allowed one. `BookmarksTest`'s leap went with the leap.
 
 ## Loosened, and restored
@@ -78,3 +78,49 @@ So no lasting fault showed. One late move can still cost a round trip more than 
 | `RandomSeedsTest`, the 512 further seeds | Looser than the mix that they replace: about 150 seeds halt or lose a group, where about 610 did. Seed 2056 does neither. Only its one message is excused, but it ends before its last audit |
 
 No test covers a265bdae, by which `restart` refuses a ledger that cannot tell whether the key is revoked.
+
+## Changed after 8a509d41
+
+Checked by a model that did not write them, through **33cc19af**, by reading every such diff. Only the restored tests, the first two that were not restored, and a few seeds were run.
+Every seed of the simulator now draws other values, because a log agent's turns come from the seed. The faults and the checks of seeds 1 to 2,048 are as they were.
+
+### Loosened, and restored
+
+| Test | What had gone | Now |
+| --- | --- | --- |
+| The simulator's `Audit` | It believed any deadline that order management forwarded, so one that was made up would have excused a cancel | A trader that gives none must have none forwarded. The value of a real one is still believed |
+| `OmsModelTest` | It dropped `market` reports under every rules, so one under the frozen rules would have passed | Only under rules 5, where `MarketsTest` checks them |
+| `ReplayTest`, the stuck disk | Its limit is a share of the log, which had grown | 45,000 requests again |
+| `ReportSourceTest`, which is unchanged | Its three tests of leaving a follower can pass through the second follower. `SecondFollowerTest` had taken over the frozen and the cut-off one | It has the dead one too, with the same 150 ms |
+
+### Looser, and not restored
+
+| Test | What is no longer shown |
+| --- | --- |
+| `ExchangedDigestsTest`, the leader's death (1a410b31) | **Its timing was changed after it had failed, and the product was not.** The leader died 20 ms after the divergence, and now dies 5 ms after the next commit. The old test was run: in all four cases the diverged follower leads and publishes. So S15's window beside a slow member that replays is wider than in 0.4.0. The test waits up to 100 ms for that commit. With at most 25, two of the four cases fail |
+| `ReplayTest`'s log (1a410b31) | **Its workload was changed after it had failed**, from 5,000 requests to 6,500. The old test was run, and six cases fail. Five fail only because the replay ends too soon, and a longer one is as strict for them. But in `theLogContradictsAReplicaThatDivergesAsItReplays` the diverged replica leads. Perhaps no check follows entry 3,000 any more, which would be S15. That has not been shown |
+| Seed 2056 | The assertion is stricter, since no seed is excused. But it passes by luck, and no test shows S12 with far more output than state any more |
+| Seeds 2,049 to 2,560 | A quarter now have fees, and half of those auctions, in place of their former workload. Their faults and checks are no fewer |
+| Deadlines are off in the tests' traders, `load` and the audit | The workloads are as they were, which is right. But no older fault test runs with the new default of 5 s. 256 further seeds have deadlines, and the audit has them only when asked |
+| The audit | It always has fees. It skips fee lines where it checks a statement's order and joins two days, though it checks their amounts and the running balances. It ignores what follows a binary report's trade ID, or its time if it is no fill |
+| `load`'s checker in an upgrade | If a post-only order was under way as rules 5 started, its amend may go either way |
+| `load` on Kafka (d931d49a) | It no longer registers a name that Kafka has, so the upgrade tests do not show that such a consumer opens under an old leader. `KafkaConsumersUpgradeTest` shows it for 0.4.0. The record's checks are unchanged |
+| `OpenVenueTest`, which is new | It sets a greatest value in place of a greatest quantity, which would now refuse its buy by cash. `MarketsTest` has that refusal |
+| `PreviousBytesTest` | An eighth of the noise begins with a prefix, and only 0.4.0's refusal of it is checked |
+| `SecondFollowerTest`, which is new | Its first draft failed in a quiet venue. After the fix that case is allowed 800 ms, and the 150 ms hold only after a trade. Its bounds on polling followed the product's new pace |
+
+### As strict, or stricter
+
+| Test | Why |
+| --- | --- |
+| `KafkaLostTailTest`, K23 | Stricter: 20,000 offsets are lost, after a restore or a forced admission, and the resume is at exactly ID 100. `BookmarksTest`'s leap went with the leap |
+| `KafkaFaultTest` | Stricter: the old cluster gets no fence. `StockConsumer` and the audit carry their checks of IDs across a closed topic |
+| R35, O24 | The expected failures are assertions. R35's is in `GuestConsumerTest`, on a real cluster |
+| `cli.LedgerTest` | It raced with the ledger's new file. The folder still goes while the ledger runs, now in one step |
+| `HaltsTest`, `FixMeaningTest`, `ReferenceMatcher` | They follow rules 5: a hand-over has two steps, an amend stays post-only, and a resume has a version. The reference still shares no logic with the books |
+| Matching's `Venue`, `SessionsTest`, `LifecycleTest`, `VenueCommandsTest`, `MarketDataTest`, the simulator's `Funds` and `AccountRecord` | They compare more fields |
+| `SimLink`, `SimProcess`, `SimWorker` | They add an agent's interleavings. No delay, loss or limit changed |
+| Planted bugs | None is gone, two are new, and three follow their source. Each of the 59 patterns matches once. They were not run |
+| `StatementOrderTest` | Stricter: a poll may now fail for want of a closing, but no page may leave out a published fill. The final comparison stays |
+| `FixTest`, `WebSocketTest`, `JsonTrader` | Market orders exist, so another type is refused. An instrument has more fields. The trader now sends the heartbeats that the protocol asks for |
+| The others | Only additions, new arguments, moved set-up or timing that judges nothing. `FuzzTest` has one more kind of call, so its seeds draw differently |

@@ -337,7 +337,7 @@ class OmsModelTest {
 
         private void compareReports(TestOms oms) {
             List<Report> reports = oms.reports().stream()
-                    .filter(report -> report.kind != Report.Kind.MARKET)
+                    .filter(report -> rules < 5 || report.kind != Report.Kind.MARKET)
                     .toList();
             reports.forEach(report -> kinds.add(report.kind));
             assertThat(describe(reports)).isEqualTo(describe(model(oms).reports()));

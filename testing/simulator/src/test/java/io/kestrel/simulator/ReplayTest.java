@@ -94,7 +94,7 @@ class ReplayTest {
     @Test
     void aReplayGoesNoFasterThanTheDiskTakesItsOutput() {
         for (int i = 0; i < 4; i++) {
-            scenario.trade(10_000);
+            scenario.trade(9_625);
         }
         replaying.host().crash();
         replaying.host().disk().setStuck(true);

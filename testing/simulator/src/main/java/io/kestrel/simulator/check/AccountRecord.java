@@ -71,6 +71,7 @@ public final class AccountRecord {
     private long lastReport;
     private boolean lostReports;
     private boolean cancelsOnDisconnect;
+    private boolean givesDeadlines;
 
     /** Each pair that it has been given, with the last request that it had made when the pair was certainly replaced. */
     private final Map<FeeRates, Long> ratesUntil = new HashMap<>(Map.of(FeeRates.NONE, Long.MAX_VALUE));
@@ -90,6 +91,14 @@ public final class AccountRecord {
 
     public boolean cancelsOnDisconnect() {
         return cancelsOnDisconnect;
+    }
+
+    public void giveDeadlines(boolean gives) {
+        givesDeadlines = gives;
+    }
+
+    boolean givesDeadlines() {
+        return givesDeadlines;
     }
 
     /** Its orders may have these rates from now on. */

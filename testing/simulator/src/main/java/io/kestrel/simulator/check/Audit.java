@@ -173,6 +173,9 @@ public final class Audit {
         if (request.entersOrder() && !accounts.get(request.account - 1).mayHavePaid(forwarded)) {
             throw new Violation(Rule.FUNDS, id + " has fee rates that were not its account's");
         }
+        if (forwarded.deadlineMs != 0 && !accounts.get(request.account - 1).givesDeadlines()) {
+            throw new Violation(Rule.ACCEPTED_ORDERS_SURVIVE, id + " has a deadline that its trader never gave");
+        }
         Map<Part, Answer> parts = accepted.computeIfAbsent(id, unused -> new HashMap<>());
         boolean waitsTwice = parts.entrySet().stream()
                 .anyMatch(old ->

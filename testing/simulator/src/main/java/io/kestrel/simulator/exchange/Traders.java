@@ -85,6 +85,7 @@ public final class Traders {
     /** By account, with zero for none. Call it before the sessions start. */
     public void setDeadlines(IntUnaryOperator millis) {
         deadlinesMs = millis;
+        records().forEach(record -> record.giveDeadlines(millis.applyAsInt(record.account()) != 0));
     }
 
     public long unanswered() {

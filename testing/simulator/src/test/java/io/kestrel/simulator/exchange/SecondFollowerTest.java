@@ -49,6 +49,12 @@ public class SecondFollowerTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
+    void aLogonWaitsOnlyBrieflyForADeadFollower(int follower) {
+        logsOnDespite(follower, Host::crash);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
     void aLogonWaitsOnlyBrieflyForAFollowerThatIsCutOffFromItsGroup(int follower) {
         logsOnDespite(
                 follower, cut -> floor.world.network().cut(List.of(follower(1 - follower), leader()), List.of(cut)));
