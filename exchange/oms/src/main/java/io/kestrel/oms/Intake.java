@@ -54,8 +54,6 @@ final class Intake {
         while (isPaused() && sessions.cancelWork() < workLimit) {
             RequestRun run = runs.at(batch, position);
             if (run.count > 0) {
-                // Not with the lookahead, which may have run before the results that freed them.
-                orders.expect(run.likelyOrders);
                 desk.onRequests(run.requests, run.count, batch.bytes(), batchTimeMs);
             }
             if (run.otherItem < run.end) {

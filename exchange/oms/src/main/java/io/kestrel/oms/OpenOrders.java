@@ -55,28 +55,20 @@ final class OpenOrders {
     private static final int IMPROVEMENT = 1;
 
     private final Pool pool;
-    private final FreedRecords freed;
     private final Pool totals;
     private final Accounts accounts;
     private final OrderPages pages;
 
     OpenOrders(Memory memory, Accounts accounts, OrderPages pages) {
         pool = new Pool(memory, WORDS);
-        freed = new FreedRecords(pool);
         totals = new Pool(memory, 2);
         this.accounts = accounts;
         this.pages = pages;
     }
 
-    /** Fetches the records that this many new orders will probably get. */
-    void expect(int count) {
-        freed.fetch(count);
-    }
-
     /** Adds the order that a request enters, whose funds are frozen in {@code holding}. */
     int add(int slot, long accountAddress, Incoming request, int holding) {
         int order = pool.allocateUncleared();
-        freed.onAllocated();
         int page = pages.add(slot, getInt(accountAddress, Accounts.NEWEST_PAGE), request.number, order);
         long orderAddress = pool.edit(order);
         int place = OrderPages.placeOf(request.number);
@@ -117,7 +109,6 @@ final class OpenOrders {
                 totals.free(getInt(orderAddress, TOTALS));
             }
             pool.free(order);
-            freed.onFreed(order);
         }
     }
 

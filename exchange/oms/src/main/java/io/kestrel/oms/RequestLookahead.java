@@ -51,7 +51,6 @@ final class RequestLookahead {
         int count = run.count;
         Prefetcher lines = run.lines;
         sort(requests, count, lines);
-        run.likelyOrders = entering.size;
         lines.fetchAndKeep();
 
         listAccounts(requests, count, lines);

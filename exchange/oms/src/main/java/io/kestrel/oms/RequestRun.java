@@ -15,9 +15,6 @@ final class RequestRun extends Run {
     /** Where the other item starts, or {@link #end} if there is none. */
     int otherItem;
 
-    /** How many of the requests will probably enter an order. */
-    int likelyOrders;
-
     private final Venue venue;
     private final Submission submission = new Submission();
 
