@@ -66,6 +66,7 @@ class PreviousReleaseTest {
                 assertThat(left).contains("oms-1-b", "matching-1-b", "bus-1-b", "gateway-2", "ledger-2");
                 assertThat(left).noneMatch(name -> name.endsWith("-a"));
                 local.run("add-feed").failedWith(1, "Upgrade every node first");
+                local.run("add-group oms").failedWith(1, "matching-1 has not started this release's rules");
                 assertThat(lateOrderAt(local, "gateway-1")).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
 
                 // Each group starts its new rules without waiting for the others, or for gateways and ledgers.

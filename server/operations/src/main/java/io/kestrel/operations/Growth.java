@@ -48,6 +48,12 @@ public final class Growth {
         new LoggedGroups(cluster).requireRunningAndInFile();
         requireLastFinished(cluster, kind);
         if (kind.equals("oms")) {
+            Upgraded.require(
+                    cluster,
+                    config.replicatedGroups().stream()
+                            .filter(group -> group.startsWith("matching-"))
+                            .toList(),
+                    "a new group may send it orders that 0.4.0 cannot read");
             new SmallerShares(cluster).requireRoom();
         }
         String group = kind + "-" + (config.groups(kind) + 1);

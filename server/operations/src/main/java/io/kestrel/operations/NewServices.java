@@ -1,11 +1,8 @@
 package io.kestrel.operations;
 
-import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.platform.Address;
-import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.Rules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,11 +16,6 @@ import org.jspecify.annotations.Nullable;
 public final class NewServices {
     static final int PORTS = 3;
 
-    /** An earlier release refuses a file that has either. */
-    private static final int RULES = 5;
-
-    private static final Duration CALL = Duration.ofSeconds(10);
-
     private NewServices() {}
 
     /**
@@ -35,7 +27,7 @@ public final class NewServices {
     public static NodeConfig add(Cluster cluster, String group, @Nullable String host, int firstPort)
             throws IOException {
         ClusterConfig config = cluster.config();
-        requireUpgraded(cluster);
+        Upgraded.require(cluster, config.replicatedGroups(), "0.4.0 cannot start with a feed or an API in its file");
         NodeConfig model = config.nodes().stream()
                 .filter(node -> node.group().equals(NodeConfig.GATEWAY))
                 .findFirst()
@@ -84,19 +76,5 @@ public final class NewServices {
                 NodeConfig.Ports.NONE.withHttp(address.port() + 2),
                 Optional.empty(),
                 Optional.of(new NodeConfig.Api(address.port() + 1, NodeConfig.Api.DEFAULT_CALLS_A_SECOND)));
-    }
-
-    private static void requireUpgraded(Cluster cluster) throws IOException {
-        for (String group : cluster.config().replicatedGroups()) {
-            new Maintenance(cluster, line -> {}).askLeader(group, leader -> {
-                if (Rules.CODEC
-                                .decode(leader.control(NodeMessage.GetRules::new, CALL))
-                                .started()
-                        < RULES) {
-                    throw new KestrelException(group + " has not started this release's rules. Upgrade every node "
-                            + "first, since 0.4.0 cannot start with a feed or an API in its file");
-                }
-            });
-        }
     }
 }
