@@ -118,7 +118,7 @@ Beside the busy loops both builds fell behind, the generator by a second or two,
 | They never poll, and yield | 16.8 / 35.4 / 65.8 | 4.4 | No |
 
 With free syncs, a least gap of 0.4 or 0.8 ms saved only 0.2 of the replicas' 6.4 cores. Beside the busy loops, not polling gave 33 / 140 / 190 against 58 / 146 / 179, and
-a leader that stopped polling whenever a yield had cost it a millisecond gained nothing. These switches are in the commit "Put polling, yielding and the gap between entries behind switches".
+a leader that stopped polling whenever a yield had cost it a millisecond gained nothing. These switches are in b2055e6e.
 
 ## What is left
 
@@ -138,4 +138,9 @@ waited 0.2 ms, against 0.05 on an idle one.
 
 - That the disk's queue made a sync take 0.4 ms. Its two requests take 0.12.
 - That a follower's hand-offs were most of a commit. Removing both gains 0.05 to 0.1 ms of 0.9 on a quiet host, and 0.2 to 0.4 on a bad one.
-- That three scenarios which began to fail had found bugs. One counted on a follower hearing of commits late, one on a check entry's timing, and one on the length of a replay.
+- That a failing scenario of `ExchangedDigestsTest` only counted on luck. We changed its timing, and a model that checked the change objected, rightly. A spare with a slow processor rested
+  and was sent a frame for each entry, so a commit that needed it took over 20 ms instead of 13, and a follower that had diverged learnt of it that much later. Now a member whose syncs take half a heartbeat
+  never rests, and as a spare gets four frames a sync. Not resting was not enough by itself. The scenario is as it was. The table of slow disks above is from before this.
+
+`ReplayTest` did count on its log's length. Its 5,000 requests now make 3,217 entries, a tenth fewer, so replays ended early. And one check followed a divergence at entry 3,036, where it takes
+two to contradict a node, which is [S15](bug-s15-diverged-leader-beside-a-replay.md). It now has 6,500 requests, and asserts that two follow. The test of S15 itself now makes sure that its command follows the last check.

@@ -181,6 +181,7 @@ final class Progress {
         }
         boolean resting = isResting(newEntries, nowNs);
         boolean sends = sentIndex < log.lastIndex()
+                && !isGathering(nowNs)
                 && (serves || !resting)
                 && link.queuedBytes() <= BATCH_BYTES
                 && log.position(sentIndex) - log.position(Math.max(syncedIndex, windowStart)) <= UNSYNCED_BYTES;
@@ -226,10 +227,24 @@ final class Progress {
         }
     }
 
+    /** Such a member has no time to rest in. If it did, a commit that came to need it would wait for it twice over. */
+    private boolean isSlow() {
+        return usual.ns() >= settings.heartbeatNs() / 2;
+    }
+
+    /** A frame for each entry would only make a slow spare slower, so it gets a few for each of its syncs. */
+    private boolean isGathering(long nowNs) {
+        return spare
+                && isSlow()
+                && nowNs - lastAskedNs < Math.min(usual.ns() / 4, settings.heartbeatNs())
+                && log.bytesAfter(sentIndex) < BATCH_BYTES;
+    }
+
     /** A rest ends with new entries if they come soon, so that the spare is timed beside the others. */
     private boolean isResting(boolean newEntries, long nowNs) {
         long restNs = Math.min(settings.heartbeatNs(), REST_SYNCS * usual.ns());
         return spare
+                && !isSlow()
                 && nowNs - askedNs < (newEntries ? restNs : 2 * restNs)
                 && log.bytesAfter(askedIndex) < BATCH_BYTES;
     }

@@ -40,12 +40,7 @@ class ExchangedDigestsTest {
         // The leader learns of no difference, so the follower must see it for itself.
         scenario.world.network().cut(List.of(follower.host()), List.of(leader.host()));
         DivergenceTest.inventMoney(follower);
-        // Only the slow member can now commit the command after which the two differ.
-        long appliedIndex = scenario.statusOf(follower).appliedIndex();
-        for (int ms = 0; ms < 100 && scenario.statusOf(leader).commitIndex() <= appliedIndex; ms++) {
-            tradeFor(1);
-        }
-        tradeFor(5);
+        tradeFor(NOTICED_WITHIN_MS);
         leader.host().crash();
         scenario.awaitLog(follower, "elected");
         scenario.waitSeconds(1);

@@ -2,6 +2,7 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.replication.PeerMessage;
 import io.kestrel.config.Tuning;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
@@ -12,6 +13,8 @@ import io.kestrel.simulator.world.Host;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
 import io.kestrel.testkit.KnownBug;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -230,6 +233,7 @@ class ReplayTest {
     @Test
     void theLogContradictsAReplicaThatDivergesAsItReplays() {
         List<Replica> others = scenario.peersOf(current);
+        long loggedIndex = scenario.statusOf(current).lastIndex();
         scenario.group("oms-1").hosts().forEach(host -> host.crash());
         scenario.group("oms-1").hosts().forEach(host -> host.setStepNs(SLOW_STEP_NS));
         current.host().setStepNs(SLOW_STEP_NS / 5);
@@ -237,9 +241,23 @@ class ReplayTest {
         scenario.exchange.await(
                 current + " is far ahead", () -> scenario.statusOf(current).appliedIndex() > 3_000);
 
+        Set<Long> checks = new HashSet<>();
+        scenario.world.trace().onSend((link, frame) -> {
+            if (link.local().equals(current.host())
+                    && link.remote().equals(leader.host())
+                    && frame.getByte(0) < NodeMessage.FIRST_TAG
+                    && PeerMessage.CODEC.decode(frame) instanceof PeerMessage.Digest digest
+                    && digest.index() <= loggedIndex) {
+                checks.add(digest.index());
+            }
+        });
         DivergenceTest.inventMoney(current);
         current.host().setStepNs(0);
         scenario.waitSeconds(1);
+
+        assertThat(checks)
+                .as("a later check, and one that logs what the majority had there")
+                .hasSizeGreaterThan(1);
 
         assertThat(others).allMatch(this::isReplaying);
         assertThat(scenario.logOf(current))
