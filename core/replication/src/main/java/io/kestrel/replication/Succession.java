@@ -22,6 +22,9 @@ final class Succession {
 
     private static final long FRESH_REACH_NS = 200_000_000;
 
+    /** Until it has led for so long, a leader's {@link Stamina} may show a replay, which its followers have not had to do. */
+    private static final long OWN_READINGS_NS = 1_000_000_000;
+
     private final Platform platform;
     private final Settings settings;
     private final History history;
@@ -31,6 +34,7 @@ final class Succession {
     private final List<Progress> followers;
     private final long firstIndex;
     private final long timeoutNs;
+    private final long electedNs;
     private @Nullable Progress heir;
     private boolean yielding;
     private long endNs;
@@ -54,7 +58,8 @@ final class Succession {
         this.followers = followers;
         this.firstIndex = firstIndex;
         this.timeoutNs = settings.electionTimeoutNs();
-        this.nextLookNs = platform.nanoTime();
+        this.electedNs = platform.nanoTime();
+        this.nextLookNs = electedNs;
     }
 
     /** Whether the leader has stopped serving, so that its heir can have the whole log. */
@@ -169,7 +174,7 @@ final class Succession {
             giveWayTo(
                     follower -> isReady(follower) && follower.fitness.syncNs() < syncNs / 4,
                     "this node's disk is slow");
-        } else if (stamina.isLabouring()) {
+        } else if (stamina.isLabouring() && nowNs - electedNs >= OWN_READINGS_NS) {
             giveWayTo(
                     follower -> isAbreast(follower) && stamina.isMuchQuicker(follower.fitness),
                     "this node applies the log several times more slowly");

@@ -2,10 +2,10 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.replication.PeerMessage;
 import io.kestrel.config.Tuning;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
+import io.kestrel.replication.PeerMessage;
 import io.kestrel.simulator.exchange.Replica;
 import io.kestrel.simulator.exchange.Shape;
 import io.kestrel.simulator.fault.Silence;
@@ -14,8 +14,8 @@ import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
 import io.kestrel.testkit.KnownBug;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
