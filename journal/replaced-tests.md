@@ -81,13 +81,14 @@ No test covers a265bdae, by which `restart` refuses a ledger that cannot tell wh
 
 ## Changed after 8a509d41
 
-Checked by a model that did not write them, through **33cc19af**, by reading every such diff. Only the restored tests, the first two that were not restored, and a few seeds were run.
+Checked by a model that did not write them, through **f65249c4**, by reading every such diff. It ran only its own restorations, the old `ExchangedDigestsTest` and `ReplayTest`, and eight seeds.
 Every seed of the simulator now draws other values, because a log agent's turns come from the seed. The faults and the checks of seeds 1 to 2,048 are as they were.
 
 ### Loosened, and restored
 
 | Test | What had gone | Now |
 | --- | --- | --- |
+| `ExchangedDigestsTest` (1a410b31) | Its timing was changed after it had failed. The leader died 32 to 36 ms after the divergence, not 20. At 20 ms the diverged follower led and published in all four cases | The [product was fixed](log-agent.md) in 0247354b, and the test is as it was |
 | The simulator's `Audit` | It believed any deadline that order management forwarded, so one that was made up would have excused a cancel | A trader that gives none must have none forwarded. The value of a real one is still believed |
 | `OmsModelTest` | It dropped `market` reports under every rules, so one under the frozen rules would have passed | Only under rules 5, where `MarketsTest` checks them |
 | `ReplayTest`, the stuck disk | Its limit is a share of the log, which had grown | 45,000 requests again |
@@ -97,8 +98,6 @@ Every seed of the simulator now draws other values, because a log agent's turns 
 
 | Test | What is no longer shown |
 | --- | --- |
-| `ExchangedDigestsTest`, the leader's death (1a410b31) | **Its timing was changed after it had failed, and the product was not.** The leader died 20 ms after the divergence, and now dies 5 ms after the next commit. The old test was run: in all four cases the diverged follower leads and publishes. So S15's window beside a slow member that replays is wider than in 0.4.0. The test waits up to 100 ms for that commit. With at most 25, two of the four cases fail |
-| `ReplayTest`'s log (1a410b31) | **Its workload was changed after it had failed**, from 5,000 requests to 6,500. The old test was run, and six cases fail. Five fail only because the replay ends too soon, and a longer one is as strict for them. But in `theLogContradictsAReplicaThatDivergesAsItReplays` the diverged replica leads. Perhaps no check follows entry 3,000 any more, which would be S15. That has not been shown |
 | Seed 2056 | The assertion is stricter, since no seed is excused. But it passes by luck, and no test shows S12 with far more output than state any more |
 | Seeds 2,049 to 2,560 | A quarter now have fees, and half of those auctions, in place of their former workload. Their faults and checks are no fewer |
 | Deadlines are off in the tests' traders, `load` and the audit | The workloads are as they were, which is right. But no older fault test runs with the new default of 5 s. 256 further seeds have deadlines, and the audit has them only when asked |
@@ -113,6 +112,7 @@ Every seed of the simulator now draws other values, because a log agent's turns 
 
 | Test | Why |
 | --- | --- |
+| `ReplayTest` (1a410b31, 0247354b) | Its log went from 5,000 requests to 6,500 after it had failed. With 5,000, five cases fail because the replay ends too soon. In a sixth the diverged replica leads, which its author traced to S15: one check followed the divergence, and it takes two. That case now asserts that two follow, and every old assertion stays. The test of S15 only gained a top-up that makes its precondition sure |
 | `KafkaLostTailTest`, K23 | Stricter: 20,000 offsets are lost, after a restore or a forced admission, and the resume is at exactly ID 100. `BookmarksTest`'s leap went with the leap |
 | `KafkaFaultTest` | Stricter: the old cluster gets no fence. `StockConsumer` and the audit carry their checks of IDs across a closed topic |
 | R35, O24 | The expected failures are assertions. R35's is in `GuestConsumerTest`, on a real cluster |
