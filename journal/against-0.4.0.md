@@ -1,0 +1,29 @@
+# The log agent, two followers and the venue's features, together against 0.4.0
+
+Each change was timed by itself, or not at all. This is the first run of them all (f65249c4) in turn with 0.4.0 (5eb6bcf), on an otherwise idle 32-core AMD EPYC
+virtual machine. One generator drove both: `kestrel bench --nodes-by KESTREL --fault none`. Fees and bands were off. Cells list three runs in order, and waits are in ms.
+
+| | 0.4.0 | f65249c4 |
+| --- | --- | --- |
+| Seconds that the host withheld, over a run's three loads | 287, 164, 2.5 | 3.3, 12, 4.3 |
+| **300,000/s, 40,000 connections** (`--warm-up 8 --seconds 10`) | | |
+| A trade's p50 | 6.6, 7.1, 6.5 | 6.6, 8.0, 6.6 |
+| Its p99 | 14.8, 18.0, 15.3 | 12.7, 33.1, 14.6 |
+| An answer's p50 | 8.7, 9.3, 8.4 | 7.2, 9.5, 7.4 |
+| Its p99 | 19.6, 23.3, 20.7 | 15.8, 34.1, 19.4 |
+| Cores | 14.0, 13.9, 14.7 | 15.0, 15.3, 15.6 |
+| **Free syncs** (`--under /dev/shm --connections 200 --warm-up 5 --seconds 5`) | | |
+| An answer's p50 | 84, 4.7, 4.8 | 3.0, 3.2, 3.0 |
+| Its p99 | 196, 8.6, 8.5 | 6.1, 10.3, 5.0 |
+| Cores | 9.9, 10.9, 10.9 | 14.1, 14.3, 14.4 |
+| **1 million/s** (`--workload steady --connections 1000 --warm-up 4 --seconds 6`) | | |
+| A trade's p50 | 151, 15.8, 16.7 | 24.2, 34.0, 28.9 |
+| Its p99 | 2,014, 43, 66 | 138, 143, 172 |
+| The generator's lag at p99 | 88, 80, 65 | 56, 56, 73 |
+| Cores | 16.6, 17.2, 16.8 | 17.1, 16.8, 17.5 |
+
+- **The main load is no quicker, and takes about a core more.** The aim was half of the p99 on 9 cores. Answers gain about 1 ms at the median on a quiet host.
+- **With free syncs an answer's median is a third shorter, for 3.4 more cores.**
+- **At 1 million/s it is about twice as slow as 0.4.0,** although its host was quieter. Six seconds after a short warm-up, with a generator that lags, is a poor measure,
+  but all three runs agree. The cause is not known. The suspects are the shorter gap between entries, sorting reports on both followers, and code that the warm-up no longer reaches.
+  Bisect this before any further work on the top rate.
