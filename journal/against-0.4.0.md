@@ -27,3 +27,10 @@ virtual machine. One generator drove both: `kestrel bench --nodes-by KESTREL --f
 - **At 1 million/s it is about twice as slow as 0.4.0,** although its host was quieter. Six seconds after a short warm-up, with a generator that lags, is a poor measure,
   but all three runs agree. The cause is not known. The suspects are the shorter gap between entries, sorting reports on both followers, and code that the warm-up no longer reaches.
   Bisect this before any further work on the top rate.
+
+## Where that wait is
+
+Three more runs of f65249c4 at 1 million/s gave a trade's p50 / p99 of 111 / 1,044, 47 / 184 and 175 / 985, with 73, 13 and 23 s withheld. In the middle tenth of trades,
+order management's two applies took 86, 29 and 141 ms, and the four commits only 8 to 13. So its applying thread is at its limit there, and the commits are not the cause.
+Yet [alone](one-thread.md) it applies as quickly as before. Runs of 58b71060, which has the features and not the new threads, ended early under this generator, and
+their output was not kept. So the two are not yet told apart.
