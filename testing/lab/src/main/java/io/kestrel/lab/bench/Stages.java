@@ -94,9 +94,28 @@ public final class Stages {
                 path.at(Math.max(path.last(), readUs - lateUs)).at(readUs).addTo(answers);
             }
         });
+        dump("trades", trades);
+        dump("answers", answers);
         List<String> lines = new ArrayList<>(describe("trade", TO_TRADE, trades));
         lines.addAll(describe("answer", TO_ANSWER, answers));
         return lines;
+    }
+
+    /** Each path's times by the machine's clock, for joining with a trace or with the variants of {@code Knobs}. */
+    private void dump(String what, List<long[]> paths) {
+        String folder = System.getenv("KESTREL_PATHS");
+        if (folder != null) {
+            try (var out = java.nio.file.Files.newBufferedWriter(java.nio.file.Path.of(folder, what))) {
+                for (long[] path : paths) {
+                    for (long us : path) {
+                        out.write(us + startUs + " ");
+                    }
+                    out.newLine();
+                }
+            } catch (java.io.IOException e) {
+                throw new java.io.UncheckedIOException(e);
+            }
+        }
     }
 
     private @Nullable Path toMatching(CheckedRecord.Accepted request, Samples samples, long fromUs, long untilUs) {
