@@ -5,7 +5,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Everything that a program may ask of the world. One thread, the loop, makes every call and receives every callback,
- * so programs need no locks and run unchanged in the simulator. An exception that escapes a callback or a worker's job
+ * unless an {@link Agent} stands in for it. So programs need no locks and run unchanged in the simulator.
+ * An exception that escapes a callback or a worker's job
  * stops the process.
  */
 public interface Platform {
@@ -22,9 +23,9 @@ public interface Platform {
     /** A new lane for blocking work, independent of the others. It may have to give way to threads that orders wait for. */
     Worker worker(String name);
 
-    /** The same, for brief jobs that orders wait for. */
-    default Worker urgentWorker(String name) {
-        return worker(name);
+    /** This loop's one agent. */
+    default Agent agent(String name) {
+        return worker(name)::call;
     }
 
     /** A new thread that shares the loop's computing. */
@@ -37,6 +38,9 @@ public interface Platform {
 
     /** Adds a duty cycle. Cycles run in the order in which they were added. */
     void add(DutyCycle cycle);
+
+    /** Has the duty cycles run again by this time, and not only at the next tick. It holds until they next run. */
+    default void wakeBy(long deadlineNs) {}
 
     /** Records an event for the operator. Not for anything that happens on every order. */
     void log(String event);

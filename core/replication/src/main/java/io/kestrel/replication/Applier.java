@@ -30,6 +30,9 @@ final class Applier {
     private final Agreement agreement;
     private final Consumer<PeerMessage> peers;
     private final Stretch stretch;
+    private final Runnable runStretch;
+    private final UnsafeBuffer foreseen = new UnsafeBuffer();
+    private final Runnable runForesee;
 
     private long appliedIndex;
     private long foreseenIndex;
@@ -53,6 +56,8 @@ final class Applier {
         this.agreement = agreement;
         this.peers = peers;
         this.stretch = new Stretch(platform, machine, agreement.trail);
+        this.runStretch = stretch::run;
+        this.runForesee = () -> machine.foresee(foreseen);
     }
 
     void startFrom(Snapshot snapshot) {
@@ -174,7 +179,7 @@ final class Applier {
             worker.run(stretch, () -> {});
             return false;
         }
-        stretch.run();
+        history.store.agent.aside(runStretch);
         deliver();
         return hasWork();
     }
@@ -183,15 +188,23 @@ final class Applier {
     private void foresee() {
         foreseenIndex = Math.max(appliedIndex, Math.min(foreseenIndex, log.lastIndex()));
         while (foreseenIndex < log.lastIndex()
+                && !hasWork()
                 && log.bytesAfter(appliedIndex) - log.bytesAfter(foreseenIndex + 1) <= STRETCH_BYTES) {
             Entry entry = log.entry(++foreseenIndex);
             if (entry.type() == Entry.COMMAND) {
                 long startNs = platform.nanoTime();
-                machine.foresee(entry.payload());
+                // The log's own view moves on. Its bytes stay, even if they are cut meanwhile.
+                foreseen.wrap(entry.payload());
+                history.store.agent.aside(runForesee);
                 // A replay has this to do as well.
                 cost.record(platform.nanoTime() - startNs, 0);
             }
         }
+    }
+
+    /** Whether there is anything to apply or to prepare for. */
+    boolean hasNews() {
+        return hasWork() || Math.max(appliedIndex, foreseenIndex) < log.lastIndex();
     }
 
     private boolean hasWork() {

@@ -34,6 +34,9 @@ final class Follower implements Role {
     private Lag.@Nullable Horizon horizon;
     private long round;
     private long ackedIndex;
+    /** How much of the log the leader wants synced. */
+    private long wantedIndex;
+
     private boolean ackDue;
     private boolean admitting;
 
@@ -71,6 +74,17 @@ final class Follower implements Role {
     /** A little less than the timeout, so that the first to time out finds the others ready. */
     boolean hasLiveLeader(long nowNs) {
         return link != null && nowNs - heardNs < settings.electionTimeoutNs() * 3 / 4;
+    }
+
+    /** The leader's link, while it is open. */
+    @Nullable
+    Link link() {
+        return link;
+    }
+
+    @Override
+    public boolean putsOffSync(long nowNs) {
+        return link != null && store.flushedIndex() >= wantedIndex;
     }
 
     /** Sends by the leader's link. */
@@ -196,6 +210,9 @@ final class Follower implements Role {
         }
         installer.abandon();
         verifiedIndex = Math.max(verifiedIndex, take(append));
+        if (!append.unhurried()) {
+            wantedIndex = verifiedIndex;
+        }
         long commitIndex = Math.min(append.commitIndex(), verifiedIndex);
         history.commit(commitIndex);
         compare(append.digestIndex(), append.digest());

@@ -1,11 +1,13 @@
 package io.kestrel.replication;
 
+import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -45,6 +47,7 @@ final class Leader implements Role {
     private final List<Progress> followers = new ArrayList<>();
 
     private final Deque<Confirmation> confirmations = new ArrayDeque<>();
+    private final Spares spares;
     private final long firstIndex;
     private final long startNs;
 
@@ -65,6 +68,15 @@ final class Leader implements Role {
 
     private long nextCheckNs;
     private long caughtUpNs;
+    /** The entries through this one have gone to the disk and the followers. */
+    private long releasedIndex;
+
+    /** How many of the later ones may wait for another, and until when. */
+    private int patientEntries;
+
+    private long patientUntilNs;
+    private boolean followersServe;
+    private static final LongSupplier EAGER = Knobs.of("eager", 1);
     private boolean endorsed;
     private boolean sending;
     private boolean excusable;
@@ -91,6 +103,7 @@ final class Leader implements Role {
         this.clock = clock;
         this.stepDown = stepDown;
         this.log = history.log;
+        this.spares = new Spares(platform, history, followers);
         this.startNs = platform.nanoTime();
         clock.onElected();
         this.nextHeartbeatNs = startNs;
@@ -149,6 +162,31 @@ final class Leader implements Role {
         return commandIndex;
     }
 
+    /** The entry that has just been proposed need not be synced or sent before another is, or before this time. */
+    void letWait(long untilNs) {
+        patientUntilNs = patientEntries++ == 0 || untilNs - patientUntilNs < 0 ? untilNs : patientUntilNs;
+    }
+
+    @Override
+    public boolean putsOffSync(long nowNs) {
+        return log.lastIndex() - releasedIndex == patientEntries && patientEntries > 0 && nowNs - patientUntilNs < 0;
+    }
+
+    /** Whether a commit starts in this turn. */
+    boolean hasNewEntries(long nowNs) {
+        return releasedIndex < log.lastIndex() && !putsOffSync(nowNs);
+    }
+
+    /** Whether this node's own sync may be all that a commit lacks. */
+    boolean mayCommit() {
+        for (int i = 0; i < followers.size(); i++) {
+            if (followers.get(i).syncedIndex > history.commitIndex()) {
+                return true;
+            }
+        }
+        return history.membership.majority() == 1;
+    }
+
     void confirm(Runnable action) {
         confirmations.addLast(new Confirmation(round + 1, history.commitIndex(), action));
     }
@@ -198,22 +236,41 @@ final class Leader implements Role {
             succession.onUnendorsed(nowNs);
         }
         succession.poll(nowNs);
+        spares.watch(nowNs);
     }
 
     @Override
     public void forward(long nowNs) {
         sending = false;
-        for (int i = 0; i < followers.size(); i++) {
-            sending |= followers.get(i).sendEntries(round, nowNs);
+        if (putsOffSync(nowNs)) {
+            platform.wakeBy(patientUntilNs);
+            return;
         }
+        boolean newEntries = releasedIndex < log.lastIndex();
+        releasedIndex = log.lastIndex();
+        patientEntries = 0;
+        spares.choose(nowNs);
+        // Links are written in this order, and a send takes as long as a wake-up.
+        sendTo(false, newEntries, nowNs);
+        sendTo(true, newEntries, nowNs);
         if (invitation != null) {
-            sending |= invitation.progress.sendEntries(round, nowNs);
+            sending |= invitation.progress.sendEntries(round, newEntries, false, nowNs);
         }
     }
 
-    void shareCommit(long nowNs) {
-        if (history.commitIndex() == log.lastIndex()) {
-            followers.forEach(follower -> follower.sendCommit(nowNs));
+    private void sendTo(boolean spare, boolean newEntries, long nowNs) {
+        for (int i = 0; i < followers.size(); i++) {
+            if (followers.get(i).spare == spare) {
+                sending |= followers.get(i).sendEntries(round, newEntries, followersServe && EAGER.getAsLong() == 1, nowNs);
+            }
+        }
+    }
+
+    /** For followers that have readers: tells them of a commit that no entries have just brought them. */
+    void shareCommit() {
+        followersServe = true;
+        for (int i = 0; i < followers.size(); i++) {
+            followers.get(i).sendCommit();
         }
     }
 
@@ -388,10 +445,7 @@ final class Leader implements Role {
         }
         if (best > before && best >= firstIndex) {
             history.commit(best);
-            for (int i = 0; i < followers.size(); i++) {
-                Progress follower = followers.get(i);
-                follower.spare = follower.syncedIndex < best;
-            }
+            
             if (before < firstIndex) {
                 // The followers' digests are all that this node now waits for.
                 nextHeartbeatNs = nowNs;

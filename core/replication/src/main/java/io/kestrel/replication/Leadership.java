@@ -8,6 +8,15 @@ public interface Leadership extends ReplicaView {
     /** Appends a command and returns its index. Only while {@link #isLeading}; losing the lead may drop it. */
     long propose(DirectBuffer command);
 
+    /** The command that has just been proposed may wait until this time to share the commit of another. */
+    void letWait(long untilNs);
+
+    /** Whether a commit starts in this turn, which any further command would share. */
+    boolean hasNewEntries(long nowNs);
+
+    /** How long this node's syncs have been taking. */
+    long usualSyncNs();
+
     /**
      * Runs an action once a quorum round that starts after this call has confirmed this term, and all that was
      * committed before is applied. Only while {@link #isLeading}; losing the lead drops it.

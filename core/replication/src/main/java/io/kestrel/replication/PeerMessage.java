@@ -76,6 +76,7 @@ public sealed interface PeerMessage {
      * @param admit the incarnation that is admitted once it holds {@code admitIndex}, or 0
      * @param asOfNs in a heartbeat: a time by the follower's clock at which nothing beyond {@code commitIndex} was committed
      * @param digestIndex the command after which the sender had the {@linkplain Trail quick digest}, or 0
+     * @param unhurried the follower is a {@linkplain Spares spare}, and need not sync until an append without this comes
      */
     @Tag(4)
     record Append(
@@ -91,7 +92,8 @@ public sealed interface PeerMessage {
             DirectBuffer entries,
             @Since(4) long asOfNs,
             @Since(5) long digestIndex,
-            @Since(5) long digest)
+            @Since(5) long digest,
+            @Since(5) boolean unhurried)
             implements PeerMessage {
         static final long UNPROVED = Long.MIN_VALUE;
     }

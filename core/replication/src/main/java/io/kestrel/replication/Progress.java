@@ -1,5 +1,7 @@
 package io.kestrel.replication;
 
+import java.util.function.LongSupplier;
+import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Link;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -9,10 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class Progress {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int UNSYNCED_BYTES = 16 << 20;
-    /** Under load a spare follower gets entries this often, which also bounds the cost of another's stall. */
-    private static final long SPARE_EVERY_NS = 2_000_000;
-    /** This many sends in a row are not yet load. */
-    private static final int SPARE_BURST = 8;
+    /** A spare rests for so many times what a sync takes it, or for a heartbeat if that is less. */
+    private static final LongSupplier REST = Knobs.of("rest", 16);
 
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
@@ -35,8 +35,10 @@ final class Progress {
     /** Until every member has logged its move, the process that it displaces could still be elected. */
     boolean moving;
 
-    /** Whether the last commit did without it. Larger batches then save it, the leader and a shared disk work. */
+    /** Whether commits can do without it, and how slow it was taken to be for that. See {@link Spares}. */
     boolean spare;
+
+    long rankNs;
 
     private final Settings settings;
     private final History history;
@@ -46,7 +48,19 @@ final class Progress {
     private long sentIndex;
     private long attempt;
     private long toldCommitIndex;
-    private long spareTurnNs;
+    private final UsualTime usual = new UsualTime();
+
+    /** How much it has been asked to sync, and when. */
+    private long askedIndex;
+
+    private long askedNs;
+    private long lastAskedNs;
+
+    /** The request that is being timed, or 0, and when it was made. */
+    private long timedIndex;
+
+    private long timedNs;
+
     /** The time that it last gave by its own clock, or 0, and when that arrived. */
     private long stampNs;
 
@@ -65,7 +79,8 @@ final class Progress {
         this.sentIndex = sentIndex;
         this.windowStart = sentIndex;
         this.heardNs = heardNs;
-        this.spareTurnNs = heardNs;
+        this.askedIndex = sentIndex;
+        this.askedNs = heardNs;
     }
 
     /** Whether its silence or its answers say anything about this leader's majority. */
@@ -81,6 +96,25 @@ final class Progress {
         long timeoutNs = settings.electionTimeoutNs();
         return nowNs - heardNs < 3 * timeoutNs
                 || (reach != null && nowNs - reachNs < 3 * timeoutNs && nowNs - heardNs < 8 * settings.patienceNs());
+    }
+
+    /** Whether the next commit could count on it. */
+    boolean canCommit() {
+        return standing.admitted()
+                && history.counts(name)
+                && peers.link(name) != null
+                && !needsSnapshot()
+                && log.bytesAfter(syncedIndex) - log.bytesAfter(history.commitIndex()) <= 2 * BATCH_BYTES;
+    }
+
+    /** For how long it has owed an acknowledgement. */
+    long owedNs(long nowNs) {
+        return timedIndex == 0 ? 0 : nowNs - timedNs;
+    }
+
+    /** About how long it would take to acknowledge new entries. */
+    long slownessNs(long nowNs) {
+        return Math.max(usual.ns(), owedNs(nowNs));
     }
 
     /** The index after which it needs the leader's log. */
@@ -104,6 +138,12 @@ final class Progress {
         round = Math.max(round, ack.round());
         syncedIndex = Math.max(syncedIndex, Math.min(ack.syncedIndex(), log.lastIndex()));
         sentIndex = Math.max(sentIndex, syncedIndex);
+        askedIndex = Math.max(askedIndex, syncedIndex);
+        if (timedIndex != 0 && timedIndex <= syncedIndex) {
+            usual.record(nowNs - timedNs);
+            timedIndex = askedIndex > syncedIndex ? askedIndex : 0;
+            timedNs = lastAskedNs;
+        }
     }
 
     void onMismatch(PeerMessage.Mismatch mismatch) {
@@ -111,6 +151,7 @@ final class Progress {
             attempt++;
             sentIndex = log.lastNotAbove(mismatch.index(), mismatch.indexTerm());
             syncedIndex = Math.max(0, Math.min(syncedIndex, sentIndex));
+            forgetAsking();
             windowStart = sentIndex;
         }
     }
@@ -122,28 +163,39 @@ final class Progress {
         attempt++;
         sentIndex = log.lastIndex();
         windowStart = sentIndex;
+        forgetAsking();
     }
 
-    /** Sends what the follower lacks, as far as its link and its disk keep up. Returns whether more could go. */
-    boolean sendEntries(long leaderRound, long nowNs) {
+    /**
+     * Sends what the follower lacks, as far as its link and its disk keep up. Returns whether more could go.
+     *
+     * @param serves whether it has readers, and so gets its entries at once even while it need not sync them
+     */
+    boolean sendEntries(long leaderRound, boolean newEntries, boolean serves, long nowNs) {
         Link link = peers.link(name);
-        if (link == null
-                || needsSnapshot()
-                || sentIndex == log.lastIndex()
-                || (isResting(nowNs) && log.bytesAfter(sentIndex) < BATCH_BYTES)
-                || link.queuedBytes() > BATCH_BYTES
-                || log.position(sentIndex) - log.position(Math.max(syncedIndex, windowStart)) > UNSYNCED_BYTES) {
+        if (link == null || needsSnapshot() || askedIndex == log.lastIndex()) {
             return false;
         }
-        Log.Slice slice = log.sliceAfter(sentIndex, log.lastIndex(), BATCH_BYTES);
-        send(leaderRound, slice.salt(), slice.entries(), 0);
-        sentIndex = slice.lastIndex();
-        takeTurn(nowNs);
-        return sentIndex < log.lastIndex();
+        boolean resting = isResting(newEntries, nowNs);
+        boolean sends = sentIndex < log.lastIndex()
+                && (serves || !resting)
+                && link.queuedBytes() <= BATCH_BYTES
+                && log.position(sentIndex) - log.position(Math.max(syncedIndex, windowStart)) <= UNSYNCED_BYTES;
+        if (sends) {
+            Log.Slice slice = log.sliceAfter(sentIndex, log.lastIndex(), BATCH_BYTES);
+            send(leaderRound, slice.salt(), slice.entries(), 0, resting);
+            sentIndex = slice.lastIndex();
+        } else if (!resting && askedIndex < sentIndex) {
+            send(leaderRound, 0, NOTHING, PeerMessage.Append.UNPROVED, false);
+        }
+        if (!resting && askedIndex < sentIndex) {
+            onAsked(nowNs);
+        }
+        return sends && sentIndex < log.lastIndex();
     }
 
-    void sendCommit(long nowNs) {
-        if (toldCommitIndex < sentIndex && !isResting(nowNs)) {
+    void sendCommit() {
+        if (toldCommitIndex < Math.min(sentIndex, history.commitIndex())) {
             toldCommitIndex = history.commitIndex();
             peers.tell(
                     name,
@@ -166,24 +218,38 @@ final class Progress {
                     NOTHING,
                     proved == null || stampNs == 0
                             ? PeerMessage.Append.UNPROVED
-                            : stampNs - Math.max(0, stampHeardNs - proved.asOfNs()));
+                            : stampNs - Math.max(0, stampHeardNs - proved.asOfNs()),
+                    askedIndex < sentIndex);
         }
     }
 
-    private boolean isResting(long nowNs) {
-        return spare && nowNs - spareTurnNs < 0;
+    /** A rest ends with new entries if they come soon, so that the spare is timed beside the others. */
+    private boolean isResting(boolean newEntries, long nowNs) {
+        long restNs = Math.min(settings.heartbeatNs(), REST.getAsLong() * usual.ns());
+        return spare && nowNs - askedNs < (newEntries ? restNs : 2 * restNs) && log.bytesAfter(askedIndex) < BATCH_BYTES;
     }
 
-    private void takeTurn(long nowNs) {
-        spareTurnNs =
-                nowNs + Math.min(0, Math.max(spareTurnNs - nowNs, -SPARE_BURST * SPARE_EVERY_NS)) + SPARE_EVERY_NS;
+    private void onAsked(long nowNs) {
+        if (timedIndex == 0) {
+            timedIndex = sentIndex;
+            timedNs = nowNs;
+        }
+        askedIndex = sentIndex;
+        lastAskedNs = nowNs;
+        // What is left over follows at once.
+        askedNs = sentIndex == log.lastIndex() ? nowNs : askedNs;
+    }
+
+    private void forgetAsking() {
+        askedIndex = sentIndex;
+        timedIndex = 0;
     }
 
     private boolean needsSnapshot() {
         return sentIndex < log.baseIndex();
     }
 
-    private void send(long leaderRound, int salt, DirectBuffer entries, long asOfNs) {
+    private void send(long leaderRound, int salt, DirectBuffer entries, long asOfNs, boolean unhurried) {
         long commitIndex = history.commitIndex();
         toldCommitIndex = commitIndex;
         // The entry was made after the follower started, and committed without it: so no vote or acknowledgement that
@@ -204,6 +270,7 @@ final class Progress {
                         entries,
                         asOfNs,
                         trail.lastIndex(),
-                        trail.lastDigest()));
+                        trail.lastDigest(),
+                        unhurried));
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.platform.Knobs;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
@@ -11,6 +12,7 @@ import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.metrics.Readings;
+import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,6 +46,9 @@ public final class Replica implements Leadership {
 
     private long lastCycleNs;
     private boolean stopping;
+    private boolean hasReaders;
+    private boolean sharesCommits;
+    private static final LongSupplier LAZY = Knobs.of("lazy", 1);
 
     /** Opens the data folder, and restores the state machine from its snapshot if there is one. */
     public Replica(Platform platform, Settings settings, Key key, Disk disk, Scratchpad pad, StateMachine machine)
@@ -77,6 +82,7 @@ public final class Replica implements Leadership {
         Voter voter = new Voter(platform, settings, history, peers, candidacy, roles);
         inbox = new Inbox(platform, settings, history, peers, agreement, clock, turns, installer, voter, roles);
         lastCycleNs = platform.nanoTime();
+        store.agent.setErrand(this::runErrand);
     }
 
     /** Makes a member of a new group. Without this, an empty folder is a member that has lost its disk. */
@@ -126,8 +132,11 @@ public final class Replica implements Leadership {
     /** The second: sets the disk and the peers to work on what is new, and delivers what has been applied meanwhile. */
     public void forward(long nowNs) {
         if (!stopping) {
-            store.flush();
+            flush(nowNs);
             roles.current().forward(nowNs);
+            if (sharesCommits && roles.current() instanceof Leader leader) {
+                leader.shareCommit();
+            }
             platform.network().flush();
             applier.collect();
         }
@@ -157,8 +166,42 @@ public final class Replica implements Leadership {
 
         boolean led = isLeading();
         roles.poll(nowNs);
-        store.flush();
+        flush(nowNs);
+        store.prepareFiles(nowNs);
+        store.agent.attend(roles.current() instanceof Follower follower && !isRecovering() ? follower.link() : null);
         return led != isLeading() || (roles.current() instanceof Leader leader && leader.isSending());
+    }
+
+    /** Says whether anyone reads this node's output. If not, a follower applies only at each tick, which costs it less. */
+    public void setHasReaders(boolean readers) {
+        hasReaders = readers;
+    }
+
+    /**
+     * The log's thread does this in place of the cycle, after a sync or a frame from the leader. It syncs and acknowledges
+     * entries, and returns true for whatever else there is to do.
+     */
+    private boolean runErrand(long nowNs) {
+        if (stopping || agreement.contradictedIndex() > 0 || !store.isRoutine()) {
+            return true;
+        }
+        roles.heedProofs();
+        if (roles.current() instanceof Leader leader) {
+            return leader.mayCommit();
+        }
+        if (!(roles.current() instanceof Follower follower) || follower.link() == null || isRecovering()) {
+            return true;
+        }
+        follower.forward(nowNs);
+        flush(nowNs);
+        // A new leader waits for its followers' first digests.
+        return (hasReaders || LAZY.getAsLong() == 0 || !log.has(applier.appliedIndex(), term())) && applier.hasNews();
+    }
+
+    private void flush(long nowNs) {
+        if (!store.isRoutine() || !roles.current().putsOffSync(nowNs)) {
+            store.flush();
+        }
     }
 
     /** Whether the machine holds just what has been delivered, and can be read without waiting. */
@@ -171,11 +214,9 @@ public final class Replica implements Leadership {
         applier.settle();
     }
 
-    /** Tells followers of a commit that no further entry will bring them. For a group whose followers have readers. */
-    public void shareCommit(long nowNs) {
-        if (roles.current() instanceof Leader leader) {
-            leader.shareCommit(nowNs);
-        }
+    /** For a group whose followers have readers. They get every entry and every commit at once, even a spare. */
+    public void shareCommits() {
+        sharesCommits = true;
     }
 
     @Override
@@ -264,6 +305,21 @@ public final class Replica implements Leadership {
     @Override
     public long propose(DirectBuffer command) {
         return ((Leader) roles.current()).propose(command);
+    }
+
+    @Override
+    public void letWait(long untilNs) {
+        ((Leader) roles.current()).letWait(untilNs);
+    }
+
+    @Override
+    public boolean hasNewEntries(long nowNs) {
+        return roles.current() instanceof Leader leader && leader.hasNewEntries(nowNs);
+    }
+
+    @Override
+    public long usualSyncNs() {
+        return store.usualSyncNs();
     }
 
     @Override

@@ -4,6 +4,11 @@ package io.kestrel.replication;
 sealed interface Role permits Follower, Candidate, Leader {
     void poll(long nowNs);
 
+    /** Whether the entries that have yet to go to the disk may wait for more. */
+    default boolean putsOffSync(long nowNs) {
+        return false;
+    }
+
     /** Sends what a commit is waiting for: new entries, or word that they are synced. */
     default void forward(long nowNs) {}
 

@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.platform.Agent;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.metrics.Durations;
@@ -11,10 +12,12 @@ import org.agrona.DirectBuffer;
 /** The log and the ballot, and how much of them is on disk. Nothing is promised to a peer before it is. */
 final class Store {
     final Log log;
+    final Agent agent;
     final Durations syncTimes = new Durations();
 
     private final Platform platform;
     private final LogWriter writer;
+    private final UsualTime usualSync = new UsualTime();
     private final Witness witness;
     private final Slots slots;
     private final List<Runnable> waiting = new ArrayList<>();
@@ -31,12 +34,13 @@ final class Store {
     private long flushedSerial = -1;
 
     private long syncStartNs;
-    private long usualSyncNs;
+    private boolean ranActions;
     private long lastSyncNs;
 
     Store(Platform platform, Disk disk, Witness witness, Slots slots, Log log, Ballot ballot, boolean admitted) {
         this.platform = platform;
-        this.writer = new LogWriter(disk, platform.urgentWorker("log"), witness, this::onSynced);
+        this.agent = platform.agent("log");
+        this.writer = new LogWriter(disk, agent, witness, this::onSynced);
         this.witness = witness;
         this.slots = slots;
         this.log = log;
@@ -68,6 +72,11 @@ final class Store {
         return syncedIndex;
     }
 
+    /** How much has been handed to the disk. */
+    long flushedIndex() {
+        return syncing.isEmpty() ? syncedIndex : syncing.getLast().lastIndex;
+    }
+
     /** How long the sync in progress has taken. */
     long syncAgeNs(long nowNs) {
         return syncing.isEmpty() ? 0 : nowNs - syncStartNs;
@@ -75,12 +84,12 @@ final class Store {
 
     /** A moving mean of finished syncs, in which one stall counts for little. */
     long usualSyncNs() {
-        return usualSyncNs;
+        return usualSync.ns();
     }
 
     /** The mean takes several syncs to rise, and a disk that has just become slow must not pass for a quick one. */
     long worstRecentSyncNs(long nowNs) {
-        return Math.max(usualSyncNs, Math.max(lastSyncNs, syncAgeNs(nowNs)));
+        return Math.max(usualSync.ns(), Math.max(lastSyncNs, syncAgeNs(nowNs)));
     }
 
     void vote(long term, String votedFor) {
@@ -133,13 +142,23 @@ final class Store {
         testify();
     }
 
+    /** Keeps files ready for the log. */
+    void prepareFiles(long nowNs) {
+        slots.poll(nowNs);
+    }
+
     void compactThrough(long index, long keptBytes) {
         log.compactThrough(Math.min(index, syncedIndex), syncedSerial, keptBytes);
     }
 
+    /** Whether only entries are on their way to the disk, and nothing else has got there since the last {@link #flush}. */
+    boolean isRoutine() {
+        return !ranActions && waiting.isEmpty() && ballot.equals(syncedBallot);
+    }
+
     /** Has whatever has arrived synced next. A ballot waits for the disk to rest, so that none is skipped. */
     void flush() {
-        slots.poll(platform.nanoTime());
+        ranActions = false;
         boolean newBallot = !ballot.equals(syncedBallot);
         if (newBallot ? !syncing.isEmpty() : log.isFlushed() && waiting.isEmpty()) {
             return;
@@ -163,11 +182,12 @@ final class Store {
         lastSyncNs = platform.nanoTime() - syncStartNs;
         syncStartNs += lastSyncNs;
         syncTimes.record(lastSyncNs);
-        usualSyncNs += (Math.min(lastSyncNs, 4 * usualSyncNs + 1_000_000) - usualSyncNs) / 4;
+        usualSync.record(lastSyncNs);
         syncedBallot = batch.ballot;
         syncedIndex = batch.lastIndex;
         syncedSerial = batch.lastSerial;
         testify();
+        ranActions |= !batch.actions.isEmpty();
         batch.actions.forEach(Runnable::run);
     }
 

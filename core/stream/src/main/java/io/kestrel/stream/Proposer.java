@@ -58,6 +58,26 @@ public final class Proposer implements Host.Observer {
         }
     }
 
+    /** See {@link Leadership#letWait}. */
+    public void letWait(long waitNs) {
+        if (replica.get().isLeading() && waitNs > 0) {
+            replica.get().letWait(platform.nanoTime() + waitNs);
+        }
+    }
+
+    /** See {@link Leadership#hasNewEntries}. */
+    public boolean hasNewEntries(long nowNs) {
+        return replica.get().hasNewEntries(nowNs);
+    }
+
+    public long usualSyncNs() {
+        return replica.get().usualSyncNs();
+    }
+
+    public void wakeBy(long deadlineNs) {
+        platform.wakeBy(deadlineNs);
+    }
+
     public Stopwatch stopwatch() {
         return stopwatch;
     }

@@ -1,11 +1,13 @@
 package io.kestrel.node;
 
+import io.kestrel.platform.Knobs;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Writer;
 import io.kestrel.replication.ReplicaView;
 import io.kestrel.stream.Applied;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Proposer;
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,7 +22,8 @@ final class Batches {
     private static final int ENTRY_BYTES = 16 << 10;
 
     /** While an entry is being committed the disks are busy, and the next may as well grow for this long. */
-    private static final long GROW_NS = 1_500_000;
+    private static final LongSupplier GROW = Knobs.of("grow", 1500);
+    private static final LongSupplier RIDE = Knobs.of("ride", 99999);
 
     /**
      * Each entry causes a dozen syncs along its path. After one of this size, which means load, the next waits this long even
@@ -28,7 +31,7 @@ final class Batches {
      */
     private static final int BUSY_BYTES = 2 << 10;
 
-    private static final long BUSY_GAP_NS = 1_200_000;
+    private static final LongSupplier GAP = Knobs.of("gap", 1200);
 
     private record Part(Session gateway, int bytes) {}
 
@@ -78,10 +81,16 @@ final class Batches {
                 waiting.addLast(gateway);
             }
         }
-        if (!parts.isEmpty() && nowNs - proposedNs >= (proposer.isCommitting() ? GROW_NS : gapNs)) {
+        if (parts.isEmpty()) {
+            return;
+        }
+        long waitNs = proposer.isCommitting() ? GROW.getAsLong() * 1000 : gapNs;
+        if (nowNs - proposedNs >= waitNs || (nowNs - proposedNs >= RIDE.getAsLong() * 1000 && proposer.hasNewEntries(nowNs))) {
             proposedNs = nowNs;
-            gapNs = entry.length() >= BUSY_BYTES ? BUSY_GAP_NS : 0;
+            gapNs = entry.length() >= BUSY_BYTES / 2 ? GAP.getAsLong() * 1000 : 0;
             propose();
+        } else {
+            proposer.wakeBy(proposedNs + waitNs);
         }
     }
 

@@ -136,6 +136,15 @@ final class Feeds {
         }
     }
 
+    boolean hasReaders() {
+        for (int i = 0; i < readers.size(); i++) {
+            if (!readers.get(i).feeds.isEmpty() || !readers.get(i).accountFeeds.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void forget(Session session) {
         readers.remove(session);
         session.accountFeeds.values().forEach(AccountFeed::close);

@@ -92,6 +92,10 @@ public final class Node {
         proposer = new Proposer(platform, this::replica, tuning.ringBytes());
         host = new Host(platform.computeWorker("apply"), buffers, outboxes -> machineOf(group, outboxes), proposer);
         replica = new Replica(platform, settings, key, disk, witness, host);
+        if (isOms) {
+            // Gateways read reports from followers.
+            replica.shareCommits();
+        }
         buffers.adoptFiles();
         routes = new Routes(platform, group, buffers, host, proposer, new BuiltInBus(platform, config, key), bus);
         long budgetBytes = tuning.streamBudgetBytes();
@@ -329,6 +333,7 @@ public final class Node {
         lead.notice();
         more |= routes.poll(nowNs);
         more |= feeds.poll(nowNs, revocations);
+        replica.setHasReaders(feeds.hasReaders());
         detour.poll(nowNs);
         replica.handovers().setDiskPressure(pressures.ofOwnDisk());
         replica.setSpareDiskBytes(pressures.spareDiskBytes());
@@ -336,10 +341,7 @@ public final class Node {
             requests.poll(nowNs);
         }
         more |= replica.send(nowNs);
-        if (isOms) {
-            // Gateways read reports from followers.
-            replica.shareCommit(nowNs);
-        }
+        
         buffers.poll(nowNs);
         repairer.poll(nowNs);
         more |= port.poll(nowNs);

@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.platform.Knobs;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
@@ -19,6 +20,7 @@ import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Proposer;
 import io.kestrel.stream.Relay;
+import java.util.function.LongSupplier;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Requests {
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
+    private static final LongSupplier RHOLD = Knobs.of("rhold", 0);
     private final String cluster;
     private final String group;
     private final String kind;
@@ -157,6 +160,7 @@ final class Requests {
             });
             relay.ifPresent(early -> early.onProposed(host.inlet(stream), append.epoch(), block));
             if (receipts) {
+                proposer.letWait(RHOLD.getAsLong() * 1000);
                 routes.onReceiptsProposed(stream, timedId);
             }
         }

@@ -1,5 +1,7 @@
 package io.kestrel.platform.real;
 
+import io.kestrel.platform.Knobs;
+import io.kestrel.platform.Agent;
 import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Network;
@@ -10,6 +12,8 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Inet4Address;
@@ -40,7 +44,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private static final long BLOCK = 0;
     private static final long DO_NOT_BLOCK = -1;
     private static final long TASK_SLICE_NS = 1_000_000;
-    private static final long LINGER_NS = 1_000_000;
+    private static final long NO_TASKS = -1;
     private static final long PAUSE_NS = 2 * DutyCycle.TICK_NS;
 
     /** The duty cycles run again after this many sockets, however many more are ready. */
@@ -64,6 +68,13 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private long writtenNs = readNs;
     private volatile boolean failed;
     private boolean lingers;
+    private long wakeByNs = readNs;
+    private boolean hasDeadline;
+    private @Nullable AgentLane agent;
+
+    /** Held by whichever thread runs the program. The loop lets go while it waits, so that its agent can stand in. */
+    private final ReentrantLock lock = new ReentrantLock();
+    private static final LongSupplier LINGER = Knobs.of("linger", 1000);
 
     /** What the loops of one program share. Only a server has keys to check. */
     record Host(
@@ -81,7 +92,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         thread.setDaemon(host.keys() == null);
         io = new ManualIoEventLoop(
                 thread, EpollIoHandler.newFactory(readsPerTurn, DefaultSelectStrategyFactory.INSTANCE));
-        network = new TcpNetwork(this, io, host);
+        network = new TcpNetwork(this, host);
         helpSiblings = network.unwritten::helpSiblings;
     }
 
@@ -258,8 +269,18 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     }
 
     @Override
-    public Worker urgentWorker(String name) {
-        return lane(name, Urgency.LOG);
+    public Agent agent(String name) {
+        if (agent != null) {
+            throw new IllegalStateException(thread.getName() + " already has an agent");
+        }
+        agent = new AgentLane(thread.getName() + "-" + name, this, lock, network.unwritten);
+        return agent;
+    }
+
+    @Override
+    public void wakeBy(long deadlineNs) {
+        wakeByNs = hasDeadline && wakeByNs - deadlineNs < 0 ? wakeByNs : deadlineNs;
+        hasDeadline = true;
     }
 
     /** For jobs that write nothing and may block for long. Closing the loop does not wait for them. */
@@ -302,6 +323,23 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         return io;
     }
 
+    /** Whether the calling thread is the loop, or its agent standing in. */
+    boolean isCurrent() {
+        return io.inEventLoop() || lock.isHeldByCurrentThread();
+    }
+
+    /** Passes on a socket's event, which comes while the loop has let go of its lock. */
+    void onReady(TcpSocket socket, boolean readable, boolean writable) {
+        lock.lock();
+        try {
+            socket.onReady(readable, writable);
+        } catch (Throwable failure) {
+            fail(failure);
+        } finally {
+            lock.unlock();
+        }
+    }
+
     boolean isRunning() {
         return running;
     }
@@ -327,6 +365,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     }
 
     private void run() {
+        lock.lock();
         try {
             // A deadline that stays put between ticks saves setting the timer before every wait.
             var unused = io.scheduleWithFixedDelay(() -> {}, 0, DutyCycle.TICK_NS, TimeUnit.NANOSECONDS);
@@ -345,14 +384,15 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         if (!busy) {
             pace.rest(helpSiblings);
         }
-        int events = !busy && lingers ? pollUntil(polledNs + LINGER_NS) : 0;
+        long lingerNs = LINGER.getAsLong() * 1000;
+        int events = !busy && lingers && lingerNs > 0 ? pollUntil(hasDeadline && wakeByNs - polledNs < lingerNs ? wakeByNs : polledNs + lingerNs) : 0;
         if (events == 0) {
-            events = io.run(busy || pace.isSpinning() ? DO_NOT_BLOCK : BLOCK, TASK_SLICE_NS);
+            events = poll(busy || pace.isSpinning() ? DO_NOT_BLOCK : waitNs());
         }
         boolean inputLeft = events >= readsPerTurn;
         // However long the rest of a turn takes, input that waits gets a third of the time.
         while (inputLeft && busy && nanoTime() - polledNs < (polledNs - readNs) / 2) {
-            inputLeft = io.run(DO_NOT_BLOCK, TASK_SLICE_NS) >= readsPerTurn;
+            inputLeft = poll(DO_NOT_BLOCK) >= readsPerTurn;
         }
         long nowNs = nanoTime();
         readNs = nowNs;
@@ -362,9 +402,13 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         pace.onPolled(nowNs, events, inputLeft);
         if (nowNs - polledNs > PAUSE_NS) {
             // Heartbeats that arrived during a pause must be heard before anyone looks at the clock.
-            io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
+            poll(DO_NOT_BLOCK);
             nowNs = nanoTime();
         }
+        if (agent != null) {
+            agent.readIfNeglected(nowNs);
+        }
+        hasDeadline = false;
 
         boolean workLeft = inputLeft;
         for (int i = 0; i < cycles.size() && running; i++) {
@@ -387,13 +431,36 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     @SuppressWarnings("ThreadPriorityCheck")
     private int pollUntil(long deadlineNs) {
-        int events = io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
+        int events = poll(DO_NOT_BLOCK);
         while (events == 0 && nanoTime() - deadlineNs < 0) {
             // A thread that this loop has just woken, such as the log's, is often queued on this very core.
+            lock.unlock();
             Thread.yield();
-            events = io.run(DO_NOT_BLOCK, TASK_SLICE_NS);
+            lock.lock();
+            events = poll(DO_NOT_BLOCK);
         }
         return events;
+    }
+
+    private long waitNs() {
+        if (!hasDeadline) {
+            return BLOCK;
+        }
+        long leftNs = wakeByNs - nanoTime();
+        return leftNs > 0 ? leftNs : DO_NOT_BLOCK;
+    }
+
+    /** Returns how many sockets and tasks it has dealt with. */
+    @SuppressWarnings("LockNotBeforeTry")
+    private int poll(long waitNs) {
+        int events;
+        lock.unlock();
+        try {
+            events = io.run(waitNs, NO_TASKS);
+        } finally {
+            lock.lock();
+        }
+        return events + io.runNonBlockingTasks(TASK_SLICE_NS);
     }
 
     private void release() {
@@ -402,6 +469,10 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             var unused = io.shutdownGracefully(0, 0, TimeUnit.SECONDS);
             while (!io.isTerminated()) {
                 io.runNow();
+            }
+            lock.unlock();
+            if (agent != null) {
+                agent.finish();
             }
             lanes.forEach(Lane::finish);
         } finally {

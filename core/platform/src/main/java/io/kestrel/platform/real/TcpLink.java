@@ -189,6 +189,11 @@ final class TcpLink implements Link, Wire.Owner, FrameReader.Sink {
         return identity == null ? peer : identity.subject() + " at " + peer;
     }
 
+    @Nullable
+    Wire wire() {
+        return wire;
+    }
+
     boolean isDialled() {
         return dialled;
     }

@@ -29,7 +29,7 @@ final class TcpNetwork implements Network {
     final Unwritten unwritten;
 
     private final EventLoop loop;
-    private final io.netty.channel.EventLoop io;
+    
     private final EventLoop.Host host;
     private final Scratch scratch = new Scratch();
     private final Handshake.Tools tools = new Handshake.Tools();
@@ -46,9 +46,9 @@ final class TcpNetwork implements Network {
     private long unloggedEvents;
     private @Nullable Inet4Address loopbackSource;
 
-    TcpNetwork(EventLoop loop, io.netty.channel.EventLoop io, EventLoop.Host host) {
+    TcpNetwork(EventLoop loop,  EventLoop.Host host) {
         this.loop = loop;
-        this.io = io;
+        
         this.host = host;
         this.unwritten = new Unwritten(host.keys() != null);
     }
@@ -166,7 +166,7 @@ final class TcpNetwork implements Network {
     }
 
     private void requireLoop() {
-        if (!io.inEventLoop()) {
+        if (!loop.isCurrent()) {
             throw new IllegalStateException(
                     "the network was used from " + Thread.currentThread().getName() + ", which is not its loop");
         }

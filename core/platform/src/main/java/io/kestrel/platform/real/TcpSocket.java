@@ -98,11 +98,7 @@ abstract class TcpSocket extends Socket implements EpollIoHandle {
     @Override
     public final void handle(IoRegistration ignored, IoEvent event) {
         EpollIoOps ready = ((EpollIoEvent) event).ops();
-        try {
-            onReady(ready.value() != EpollIoOps.EPOLLOUT.value(), ready.contains(EpollIoOps.EPOLLOUT));
-        } catch (Throwable failure) {
-            loop.fail(failure);
-        }
+        loop.onReady(this, ready.value() != EpollIoOps.EPOLLOUT.value(), ready.contains(EpollIoOps.EPOLLOUT));
     }
 
     /** Netty calls this too, when the loop ends. */

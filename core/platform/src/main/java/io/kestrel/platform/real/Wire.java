@@ -53,6 +53,7 @@ final class Wire extends TcpSocket {
 
     private boolean connecting;
     private boolean paused;
+    private boolean leftToAgent;
     private boolean blocked;
     private boolean finishing;
 
@@ -94,7 +95,15 @@ final class Wire extends TcpSocket {
     void pauseReads(boolean pause) {
         if (paused != pause) {
             paused = pause;
-            watch(!paused, blocked);
+            watchAsNeeded();
+        }
+    }
+
+    /** While the loop's agent waits for this wire's input, the loop does not. It still sees the input end. */
+    void leaveToAgent(boolean left) {
+        if (leftToAgent != left) {
+            leftToAgent = left;
+            watchAsNeeded();
         }
     }
 
@@ -297,6 +306,10 @@ final class Wire extends TcpSocket {
 
     private void setBlocked(boolean full) {
         blocked = full;
-        watch(!paused, blocked);
+        watchAsNeeded();
+    }
+
+    private void watchAsNeeded() {
+        watch(!paused && !leftToAgent, blocked);
     }
 }
