@@ -23,7 +23,7 @@ public interface Platform {
     /** A new lane for blocking work, independent of the others. It may have to give way to threads that orders wait for. */
     Worker worker(String name);
 
-    /** This loop's one agent. */
+    /** A new thread for brief jobs that orders wait for. */
     default Agent agent(String name) {
         return worker(name)::call;
     }

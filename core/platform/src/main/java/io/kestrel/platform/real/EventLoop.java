@@ -70,7 +70,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private boolean lingers;
     private long wakeByNs = readNs;
     private boolean hasDeadline;
-    private @Nullable AgentLane agent;
+    private final List<AgentLane> agents = new ArrayList<>();
 
     /** Held by whichever thread runs the program. The loop lets go while it waits, so that its agent can stand in. */
     private final ReentrantLock lock = new ReentrantLock();
@@ -270,10 +270,8 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     @Override
     public Agent agent(String name) {
-        if (agent != null) {
-            throw new IllegalStateException(thread.getName() + " already has an agent");
-        }
-        agent = new AgentLane(thread.getName() + "-" + name, this, lock, network.unwritten);
+        AgentLane agent = new AgentLane(thread.getName() + "-" + name, this, lock, network.unwritten);
+        agents.add(agent);
         return agent;
     }
 
@@ -405,8 +403,8 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             poll(DO_NOT_BLOCK);
             nowNs = nanoTime();
         }
-        if (agent != null) {
-            agent.readIfNeglected(nowNs);
+        for (int i = 0; i < agents.size(); i++) {
+            agents.get(i).readIfNeglected(nowNs);
         }
         hasDeadline = false;
 
@@ -471,9 +469,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
                 io.runNow();
             }
             lock.unlock();
-            if (agent != null) {
-                agent.finish();
-            }
+            agents.forEach(AgentLane::finish);
             lanes.forEach(Lane::finish);
         } finally {
             ended.complete(null);
