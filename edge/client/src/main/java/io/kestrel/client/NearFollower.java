@@ -37,6 +37,9 @@ public final class NearFollower implements GroupLink.Members {
         /** What is sent during this call still goes to the member that is being left. */
         void onLeaving();
 
+        /** The same for the {@link NearFollower#hasSecond second}. */
+        default void onLeavingSecond() {}
+
         /** From any member, so check the subscription's number. Buffers in it are valid only during this call. */
         void onMessage(NodeMessage message);
     }
@@ -71,6 +74,7 @@ public final class NearFollower implements GroupLink.Members {
     private final Map<Link, View> views = new LinkedHashMap<>();
     private final Listener listener;
     private @Nullable View chosen;
+    private @Nullable View second;
     private long movedNs;
     private long probedNs;
 
@@ -110,6 +114,25 @@ public final class NearFollower implements GroupLink.Members {
         if (chosen != null) {
             group.send(chosen.link, message);
         }
+    }
+
+    /** Whether another follower keeps up too. A reader that asks both waits only for the quicker. */
+    public boolean hasSecond() {
+        return second != null;
+    }
+
+    public void sendToSecond(NodeMessage message) {
+        if (second != null) {
+            group.send(second.link, message);
+        }
+    }
+
+    /** Avoids the second for a while. */
+    public void leaveSecond() {
+        if (second != null) {
+            second.shunnedUntilNs = platform.nanoTime() + SHUNNED_NS;
+        }
+        dropSecond();
     }
 
     /** The chosen member has delivered the stream through this ID. */
@@ -160,11 +183,18 @@ public final class NearFollower implements GroupLink.Members {
         View gone = views.remove(member);
         if (gone != null && gone.equals(chosen)) {
             moveTo(best(platform.nanoTime()));
+        } else if (gone != null && gone.equals(second)) {
+            dropSecond();
         }
     }
 
     /** Chooses a member, and checks on it. Call it at each turn while something is being read. */
     public void watch(long nowNs) {
+        watch(nowNs, true);
+    }
+
+    /** The same for a reader that may have nobody waiting for the stream. It then takes no silence for a sign of trouble. */
+    public void watch(long nowNs, boolean awaited) {
         boolean late = chosen != null && chosen.endId < owedId;
         if (chosen != null && late && nowNs - owedNs > STALE_NS + Math.min(chosen.roundTripNs, nearNs)) {
             shun(chosen, nowNs);
@@ -172,12 +202,30 @@ public final class NearFollower implements GroupLink.Members {
         }
         long stillNs = nowNs - movedNs;
         boolean hurried = chosen == null || (late && nowNs - owedNs >= LEAST_PROBE_GAP_NS);
-        long gapNs = hurried ? 0 : stillNs < LEAST_PROBE_GAP_NS ? MOST_PROBE_GAP_NS : stillNs / 2;
+        long gapNs = hurried ? 0 : !awaited || stillNs < LEAST_PROBE_GAP_NS ? MOST_PROBE_GAP_NS : stillNs / 2;
         if (nowNs - probedNs >= Math.max(LEAST_PROBE_GAP_NS, Math.min(MOST_PROBE_GAP_NS, gapNs))) {
             if (chosen == null || group.isLeader(chosen.link)) {
                 moveTo(best(nowNs));
             }
+            chooseSecond(nowNs);
             probe(nowNs);
+        }
+    }
+
+    private void chooseSecond(long nowNs) {
+        if (second == null || !isFitFollower(second, nowNs)) {
+            dropSecond();
+            second = views.values().stream()
+                    .filter(view -> !view.equals(chosen) && isFitFollower(view, nowNs))
+                    .max(Comparator.comparingInt(view -> view.rank))
+                    .orElse(null);
+        }
+    }
+
+    private void dropSecond() {
+        if (second != null) {
+            listener.onLeavingSecond();
+            second = null;
         }
     }
 
@@ -234,6 +282,7 @@ public final class NearFollower implements GroupLink.Members {
 
     private void moveTo(@Nullable View member) {
         if (member == null || !member.equals(chosen)) {
+            dropSecond();
             listener.onLeaving();
             chosen = member;
             owedId = 0;

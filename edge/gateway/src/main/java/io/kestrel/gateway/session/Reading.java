@@ -1,22 +1,26 @@
 package io.kestrel.gateway.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Excerpt;
-import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Position;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Follows some accounts' reports from whichever member the {@link ReportSource} has chosen. Each excerpt must start at
- * the ID and checksum at which the last one ended, so a change of member can neither skip nor alter anything.
+ * Follows some accounts' reports from whichever member the {@link ReportSource} has chosen. Each subscription starts at
+ * the ID and checksum of what was last handed over, so a change of member can neither skip nor alter anything.
+ *
+ * <p>It may also read from a second member, and then hands over each report from whichever sends it first. That member only
+ * saves time: nothing waits for it, and an excerpt of its that might lack something is passed over.
  */
 final class Reading {
-    private static final int CREDIT_STEP_BYTES = NodeMessage.Subscribe.WINDOW_BYTES / 8;
-
     /** Takes what is read. It may call the reading. */
     interface Sink {
         /** The accounts' reports through {@link Reading#lastId}, if there are any. */
@@ -28,6 +32,7 @@ final class Reading {
 
     private final ReportSource source;
     private final Sink sink;
+    private final boolean readsTwice;
     private final ReportReader reports = new ReportReader();
     private final IntHashSet accounts = new IntHashSet();
 
@@ -39,26 +44,31 @@ final class Reading {
     /** Who waits for each change that the source has yet to confirm. */
     private final ArrayDeque<List<Runnable>> unconfirmed = new ArrayDeque<>();
 
-    private Chain chain = Chain.after(0);
     private boolean running;
+    private long lastId;
 
-    /** Zero while there is no subscription. */
-    private long subscription;
+    /** {@link #lastId} with its checksum, once an excerpt has brought that. */
+    private @Nullable Position last;
 
-    private long receivedBytes;
-    private long creditedBytes;
+    private @Nullable Tap first;
+    private @Nullable Tap second;
 
-    Reading(ReportSource source, Sink sink) {
+    Reading(ReportSource source, Sink sink, boolean readsTwice) {
         this.source = source;
         this.sink = sink;
+        this.readsTwice = readsTwice;
     }
 
     long lastId() {
-        return chain.lastId();
+        return lastId;
     }
 
     boolean isRunning() {
         return running;
+    }
+
+    boolean hasAccounts() {
+        return !accounts.isEmpty();
     }
 
     void add(int account) {
@@ -79,7 +89,8 @@ final class Reading {
     /** Abandons what is on its way, and reads on from an ID. */
     void start(long afterId) {
         unsubscribe();
-        chain = Chain.after(afterId);
+        lastId = afterId;
+        last = null;
         running = true;
     }
 
@@ -96,56 +107,85 @@ final class Reading {
     }
 
     void unsubscribe() {
-        if (subscription != 0) {
-            source.send(new NodeMessage.Unsubscribe(subscription));
-            subscription = 0;
+        unsubscribeSecond();
+        if (first != null) {
+            first.close();
+            first = null;
         }
     }
 
-    boolean has(long number) {
-        return subscription == number;
+    void unsubscribeSecond() {
+        if (second != null) {
+            second.close();
+            second = null;
+        }
+    }
+
+    boolean has(long subscription) {
+        return (first != null && first.number == subscription) || isSecond(subscription);
+    }
+
+    boolean isSecond(long subscription) {
+        return second != null && second.number == subscription;
     }
 
     /** Called only while it is running and the source has a member. */
     void poll() {
-        if (subscription == 0) {
+        if (first == null) {
             subscribe();
         } else if (!changed.isEmpty()) {
             List<Integer> added = new ArrayList<>();
             List<Integer> removed = new ArrayList<>();
             changed.forEachInt(account -> (accounts.contains(account) ? added : removed).add(account));
-            source.send(new NodeMessage.ChangeAccounts(subscription, added, removed));
+            first.change(added, removed);
+            if (second != null) {
+                second.change(added, removed);
+            }
             endChange();
+        } else if (accounts.isEmpty()) {
+            unsubscribeSecond();
+        } else if (second == null && readsTwice && last != null && source.hasSecond()) {
+            second = source.tapSecond(Chain.after(last), List.copyOf(accounts));
         }
     }
 
-    void onAccountsChanged() {
-        unconfirmed.remove().forEach(Runnable::run);
+    void onAccountsChanged(long subscription) {
+        tapOf(subscription).onAccountsChanged();
+        if (!isSecond(subscription)) {
+            unconfirmed.remove().forEach(Runnable::run);
+        }
     }
 
-    void onExcerpt(String stream, Excerpt excerpt) {
-        Optional<KestrelException> fault = chain.advance(stream, excerpt);
-        if (fault.isPresent()) {
+    void onExcerpt(long subscription, Excerpt excerpt) {
+        Tap tap = tapOf(subscription);
+        // Logins wait until the first member knows their accounts, so what it picked before then lacks nothing.
+        boolean whole = !isSecond(subscription) || tap.hasAllAccounts();
+        Optional<KestrelException> fault = tap.take(excerpt);
+        Position end = excerpt.last();
+        if (fault.isPresent() && isSecond(subscription)) {
+            source.leaveSecond();
+        } else if (fault.isPresent()) {
             fail(fault.get());
-            return;
+        } else if (last != null && end.id() == lastId && end.checksum() != last.checksum()) {
+            fail(new KestrelException("two members' reports differ at ID " + lastId));
+        } else if (whole && excerpt.after().id() <= lastId && end.id() > lastId) {
+            reports.wrap(excerpt, lastId);
+            lastId = end.id();
+            last = end;
+            sink.onReports(reports);
         }
-        receivedBytes += excerpt.windowBytes();
-        if (receivedBytes - creditedBytes >= CREDIT_STEP_BYTES) {
-            creditedBytes = receivedBytes;
-            source.send(new NodeMessage.Credit(subscription, creditedBytes));
-        }
-        reports.wrap(excerpt);
-        sink.onReports(reports);
+    }
+
+    private Tap tapOf(long subscription) {
+        return requireNonNull(isSecond(subscription) ? second : first);
     }
 
     /** It names every account and starts at an ID that is already committed, so nobody need wait for an answer. */
     private void subscribe() {
-        subscription = source.subscribe(chain.lastId(), List.copyOf(accounts));
-        receivedBytes = 0;
-        creditedBytes = 0;
+        first = source.tap(last != null ? Chain.after(last) : Chain.after(lastId), List.copyOf(accounts));
         endChange();
         while (!unconfirmed.isEmpty()) {
-            onAccountsChanged();
+            unconfirmed.remove().forEach(Runnable::run);
         }
     }
 

@@ -38,7 +38,7 @@ final class ReportFeed implements Reading.Sink {
     ReportFeed(Platform platform, OmsGroup group, ReportSource source) {
         this.platform = platform;
         this.group = group;
-        this.reading = source.newReading(this);
+        this.reading = source.newLiveReading(this);
         this.retryNs = platform.nanoTime();
     }
 

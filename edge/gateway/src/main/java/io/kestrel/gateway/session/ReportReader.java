@@ -12,22 +12,27 @@ final class ReportReader {
     private final Reader message = new Reader();
     private final Report report = new Report();
     private long id;
+    private long skippedId;
     private int account;
     private int start;
     private int length;
     private long answerTimeMs;
 
-    void wrap(Excerpt reports) {
+    /** Leaves out the reports through {@code afterId}. */
+    void wrap(Excerpt reports, long afterId) {
         block.wrap(reports.messages());
         id = reports.after().id();
+        skippedId = afterId;
     }
 
     boolean next() {
-        if (block.remaining() == 0) {
-            return false;
-        }
-        id += block.varint();
-        block.nextMessage(message);
+        do {
+            if (block.remaining() == 0) {
+                return false;
+            }
+            id += block.varint();
+            block.nextMessage(message);
+        } while (id <= skippedId);
         start = message.position();
         length = message.remaining();
         account = message.count();

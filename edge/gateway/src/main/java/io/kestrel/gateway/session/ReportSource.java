@@ -1,5 +1,6 @@
 package io.kestrel.gateway.session;
 
+import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NearFollower;
 import io.kestrel.client.RangeUnavailableException;
@@ -12,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's readings of an order-management group's reports, which all come from one {@link NearFollower}. */
+/** One loop's readings of an order-management group's reports, from the members that its {@link NearFollower} chooses. */
 final class ReportSource implements NearFollower.Listener {
     private final String stream;
     private final NearFollower member;
@@ -27,19 +28,33 @@ final class ReportSource implements NearFollower.Listener {
     }
 
     Reading newReading(Reading.Sink sink) {
-        Reading reading = new Reading(this, sink);
+        return add(new Reading(this, sink, false));
+    }
+
+    /** One that traders' answers wait for, and which therefore reads from two followers. */
+    Reading newLiveReading(Reading.Sink sink) {
+        return add(new Reading(this, sink, true));
+    }
+
+    private Reading add(Reading reading) {
         readings.add(reading);
         return reading;
     }
 
-    /** Returns the new subscription's number. */
-    long subscribe(long afterId, List<Integer> accounts) {
-        send(new NodeMessage.SubscribeAccounts(++lastSubscription, stream, afterId, accounts));
-        return lastSubscription;
+    Tap tap(Chain after, List<Integer> accounts) {
+        return new Tap(++lastSubscription, stream, after, accounts, member::send);
     }
 
-    void send(NodeMessage message) {
-        member.send(message);
+    Tap tapSecond(Chain after, List<Integer> accounts) {
+        return new Tap(++lastSubscription, stream, after, accounts, member::sendToSecond);
+    }
+
+    boolean hasSecond() {
+        return member.hasSecond();
+    }
+
+    void leaveSecond() {
+        member.leaveSecond();
     }
 
     void poll(long nowNs) {
@@ -49,7 +64,7 @@ final class ReportSource implements NearFollower.Listener {
             Reading reading = readings.get(i);
             if (reading.isRunning() && !watched) {
                 watched = true;
-                member.watch(nowNs);
+                member.watch(nowNs, reading.hasAccounts());
             }
             if (reading.isRunning() && !group.refusal().isEmpty()) {
                 reading.fail(new KestrelException("reading " + stream + " was refused: " + group.refusal()));
@@ -65,17 +80,25 @@ final class ReportSource implements NearFollower.Listener {
     }
 
     @Override
+    public void onLeavingSecond() {
+        readings.forEach(Reading::unsubscribeSecond);
+    }
+
+    @Override
     public void onMessage(NodeMessage message) {
         if (message instanceof NodeMessage.Picked picked) {
             Reading reading = readingOf(picked.subscription());
             if (reading != null) {
-                reading.onExcerpt(stream, picked.excerpt());
-                member.onRead(picked.excerpt().last().id());
+                boolean chosen = !reading.isSecond(picked.subscription());
+                reading.onExcerpt(picked.subscription(), picked.excerpt());
+                if (chosen) {
+                    member.onRead(picked.excerpt().last().id());
+                }
             }
         } else if (message instanceof NodeMessage.AccountsChanged changed) {
             Reading reading = readingOf(changed.subscription());
             if (reading != null) {
-                reading.onAccountsChanged();
+                reading.onAccountsChanged(changed.subscription());
             }
         } else if (message instanceof NodeMessage.Unavailable absent) {
             onUnavailable(absent);
@@ -86,7 +109,9 @@ final class ReportSource implements NearFollower.Listener {
 
     private void onUnavailable(NodeMessage.Unavailable absent) {
         Reading reading = readingOf(absent.subscription());
-        if (reading != null && absent.cause() == NodeMessage.Absence.TRIMMED) {
+        if (reading != null && reading.isSecond(absent.subscription())) {
+            member.leaveSecond();
+        } else if (reading != null && absent.cause() == NodeMessage.Absence.TRIMMED) {
             reading.fail(new RangeUnavailableException(stream, absent.cause(), absent.trimmedId(), absent.lastId()));
         } else if (reading != null) {
             member.leave();
