@@ -18,7 +18,7 @@ public final class ReportSorter {
     private static final int BLOCK_BYTES = 128 << 10;
 
     /** A send takes up to 10 us, so sending takes at most a fifth of the loop. */
-    private static final long NS_PER_SEND = 50_000;
+    private static final long NS_PER_SEND = 25_000;
 
     /** So much of the ration can be saved up, and so a quiet venue's reports never wait for it. */
     private static final long SAVED_NS = 40 * NS_PER_SEND;

@@ -11,6 +11,7 @@ import java.io.IOException;
 
 /** Runs a gateway: loops for the binary protocol, and {@link TextPorts}. */
 final class GatewayProcess {
+    private static final java.util.function.LongSupplier PACE = io.kestrel.platform.Knobs.of("pace", 400);
     private static final int MAX_LOOPS = 4;
     private static final int FEW_ACCOUNTS = 100;
     private static final int ACCOUNTS_PER_LOOP = 5_000;
@@ -21,11 +22,15 @@ final class GatewayProcess {
     static void run(NodeStart start) throws IOException {
         String name = start.node().name();
         RevokedKeys revoked = start.followRevocations();
-        long loops = loopCount(start.config(), start.node());
+        String forced = System.getenv("KESTREL_LOOPS");
+        long loops = forced != null ? Long.parseLong(forced) : loopCount(start.config(), start.node());
         Writers writers = new Writers(name + ".w", (int) loops);
         for (int i = 0; i < loops; i++) {
             EventLoop loop = i == 0 ? start.loop() : start.loop().sibling(name + "." + i);
-            loop.execute(() -> loop.pace(PACE_NS));
+            loop.execute(() -> loop.add(nowNs -> {
+                loop.pace(PACE.getAsLong() * PACE_NS / 400);
+                return false;
+            }));
             loop.execute(() -> loop.shareWrites(writers));
             Gateway gateway = loop.call(() -> new Gateway(loop, start.config(), name, start.key(), revoked::contains)
                     .knowingRevocationsWhile(revoked::isCurrent));

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * up their next requests.
  */
 final class Unwritten {
+    private static final java.util.function.LongSupplier SHARE = io.kestrel.platform.Knobs.of("share", 0);
     private static final int CALLERS_PER_TURN = 12;
 
     /** Enough to keep other threads busy while the loop reads. Only the links behind these still gather frames. */
@@ -106,7 +107,7 @@ final class Unwritten {
 
     /** Returns about how many links that was. */
     private int writeNext() {
-        lend(callers, WriteBatch.WRITES);
+        lend(callers, SHARE.getAsLong() == 1 ? 128 : WriteBatch.WRITES);
         int links = 1;
         if (!dialled.isEmpty()) {
             dialled.remove().flush();
@@ -139,7 +140,7 @@ final class Unwritten {
                 links.remove().flushInto(batch);
             }
             lent.add(batch);
-            writers.add(batch, links.size());
+            writers.add(batch, links.size() * (isServer && SHARE.getAsLong() == 2 ? 10 : 1));
         }
     }
 

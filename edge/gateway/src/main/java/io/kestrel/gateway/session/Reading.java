@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * saves time: nothing waits for it, and an excerpt of its that might lack something is passed over.
  */
 final class Reading {
+    private static final java.util.function.LongSupplier TWICE = io.kestrel.platform.Knobs.of("twice", 1);
     /** Takes what is read. It may call the reading. */
     interface Sink {
         /** The accounts' reports through {@link Reading#lastId}, if there are any. */
@@ -159,7 +160,7 @@ final class Reading {
     void onExcerpt(long subscription, Excerpt excerpt) {
         Tap tap = tapOf(subscription);
         // Logins wait until the first member knows their accounts, so what it picked before then lacks nothing.
-        boolean whole = !isSecond(subscription) || tap.hasAllAccounts();
+        boolean whole = !isSecond(subscription) || (tap.hasAllAccounts() && TWICE.getAsLong() == 1);
         Optional<KestrelException> fault = tap.take(excerpt);
         Position end = excerpt.last();
         if (fault.isPresent() && isSecond(subscription)) {
