@@ -10,7 +10,7 @@ for the slowest 1%. [The roofline](wait-roofline.md) gives 14 us an order as the
 A patch switched designs [within a run](order-path.md#measuring-on-a-noisy-host), on top of the log agent's first build (7baca396). Every combination of the switches got slices of 0.23 s
 in a random order, and a row pools all slices with its setting. The load was 300,000/s over 40,000 connections for 9 s, on a 32-core AMD EPYC virtual machine, with every
 answer checked. A column is one run, headed by each gateway's loops and the seconds that the host withheld. **The host was noisy, and only cells of one column compare.**
-The patch was not kept.
+The patch is 550d38fd, which is in the history but not in the tree.
 
 ## Polling more often loses
 
