@@ -35,7 +35,7 @@ final class LedgerPort implements Link.Listener {
     static final int MAX_REQUEST_BYTES = 1 << 10;
 
     /** The newest rules whose trades and changes it can store whole. */
-    private static final Rules RULES = new Rules(5, 5);
+    private static final Rules RULES = new Rules(6, 6);
 
     private static final int MAX_QUEUED_BYTES = 1 << 20;
     private static final int MAX_WAITING = 64;

@@ -35,7 +35,7 @@ import org.agrona.DirectBuffer;
  * own streams and consumers always have room. Any other stream counts against whoever made it.
  */
 public final class BusMachine implements Machine {
-    private static final int RULES = 5;
+    private static final int RULES = 6;
 
     /** The first rules' one limit, which any key could use up. */
     private static final int FIRST_MAX_STREAMS = 1024;

@@ -52,6 +52,7 @@ public final class MatchingMachine implements Machine {
     public static final int LAYOUT_OF_RULES_3 = 8;
     static final int LAYOUT_OF_RULES_4 = 9;
     public static final int LAYOUT_OF_RULES_5 = 10;
+    public static final int LAYOUT_OF_RULES_6 = 11;
 
     private final Memory memory = new Memory(LAYOUT_VERSION);
     private final LongArray lastSequence = memory.array(1);
@@ -86,6 +87,7 @@ public final class MatchingMachine implements Machine {
     }
 
     MatchingMachine(int group, Outboxes outboxes, BookTuning tuning) {
+        memory.since(LAYOUT_OF_RULES_6);
         Memory sinceRules5 = memory.since(LAYOUT_OF_RULES_5);
         states = new BookStates(sinceRules5);
         silences = new Silences(sinceRules5);
@@ -367,7 +369,9 @@ public final class MatchingMachine implements Machine {
             entryTimeMs = timeMs;
             knownGroups().forEach(known -> tell(known, new Notice.Started()));
         }
-        if (ruleBook.hasRules5()) {
+        if (ruleBook.hasRules6()) {
+            memory.startLayout(LAYOUT_OF_RULES_6);
+        } else if (ruleBook.hasRules5()) {
             memory.startLayout(LAYOUT_OF_RULES_5);
         } else if (ruleBook.hasRules4()) {
             memory.startLayout(LAYOUT_OF_RULES_4);

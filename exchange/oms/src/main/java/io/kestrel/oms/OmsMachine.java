@@ -60,7 +60,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OmsMachine implements Machine {
     /** The newest version of the rules that this program knows. */
-    public static final int RULES_VERSION = 5;
+    public static final int RULES_VERSION = 6;
 
     private static final String RESULTS = "results-";
     private static final String RECEIPTS = "receipts-";
@@ -397,6 +397,9 @@ public final class OmsMachine implements Machine {
             if (before < 3 && !state.accounts.ranges().isEmpty()) {
                 state.peers.awaitCount();
             }
+        }
+        if (version >= 6) {
+            state.memory.startLayout(OmsState.LAYOUT_OF_RULES_6);
         }
         if (before < 2 && version >= 2) {
             state.startRules2();

@@ -22,7 +22,9 @@ final class PreviousRelease {
             "0.3.0",
             "935569bdd73e00b85a33dc9413a898dfc7119eec",
             "0.4.0",
-            "5eb6bcf53fd399295365429f6c9a48c6456edd1a");
+            "5eb6bcf53fd399295365429f6c9a48c6456edd1a",
+            "0.5.0",
+            "db272a86eb801fbec0861de07f11ea54f5762262");
 
     private final String commit;
     private final Path home;

@@ -13,7 +13,7 @@ public final class RulesVersion {
      * Raise it with any change to the results of some request, and keep the old behaviour for lower versions. Version 2
      * gives results their time.
      */
-    public static final int KNOWN = 5;
+    public static final int KNOWN = 6;
 
     private final LongArray started;
 
@@ -55,6 +55,10 @@ public final class RulesVersion {
 
     public boolean hasRules5() {
         return started.get(0) >= 5;
+    }
+
+    public boolean hasRules6() {
+        return started.get(0) >= 6;
     }
 
     /** The version never falls. */

@@ -121,6 +121,10 @@ public final class VenueTable implements Pricing {
         return rules >= 5;
     }
 
+    public boolean hasRules6() {
+        return rules >= 6;
+    }
+
     /** A backup from under the first rules needs no note: the opening comes with the second. */
     public void noteRestored() {
         if (hasRules2()) {
