@@ -188,17 +188,20 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         try {
             FixSession loaded = stored.get();
             Engine engine = new Engine(logon, token, SessionClock.ofSystem(), loaded.store, loaded, loaded.outbox);
-            return () -> resume(loaded, engine, loggedOn);
+            return () -> {
+                if (isClosed()) {
+                    engine.close();
+                }
+                guard(() -> resume(loaded, engine, loggedOn));
+            };
         } catch (MalformedException e) {
             return () -> fail("cannot read the FIX session: " + e.getMessage());
+        } catch (RuntimeException fault) {
+            return () -> session().fail(fault);
         }
     }
 
     private void resume(FixSession loaded, Engine engine, TraderMessage.LoggedOn loggedOn) {
-        if (isClosed()) {
-            engine.close();
-            return;
-        }
         loaded.start(engine, server.loop().nanoTime());
         String asked = Engine.field(logon, DEADLINE_MS);
         long deadlineMs = asked.isEmpty() ? Request.DEFAULT_DEADLINE_MS : Long.parseLong(asked);
@@ -226,17 +229,19 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
             conversation().outbox.disconnect();
         }
         serveSoon();
-        server.sessions().timers().at(server.loop().nanoTime() + TICK_NS, this::tick);
+        tickLater();
+    }
+
+    private void tickLater() {
+        server.sessions().timers().at(server.loop().nanoTime() + TICK_NS, () -> guard(this::tick));
     }
 
     private void tick() {
-        if (!isClosed()) {
-            conversation().onStreamId(session().streamId());
-            conversation().tick();
-            conversation().engine().tick(hasWaitingMessages());
-            serveSoon();
-            server.sessions().timers().at(server.loop().nanoTime() + TICK_NS, this::tick);
-        }
+        conversation().onStreamId(session().streamId());
+        conversation().tick();
+        conversation().engine().tick(hasWaitingMessages());
+        serveSoon();
+        tickLater();
     }
 
     @Override
@@ -329,11 +334,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
             session().call(call, answer);
             return;
         }
-        server.loop().execute(() -> {
-            if (!isClosed()) {
-                answer.accept(SessionNotes.answerOfNoKeeper(call));
-            }
-        });
+        server.loop().execute(() -> guard(() -> answer.accept(SessionNotes.answerOfNoKeeper(call))));
     }
 
     @Override
@@ -374,12 +375,12 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     public void sendReport(long streamId, Reader bytes) {
         if (report.read(bytes).kind == Report.Kind.MARKET) {
             MarketChange change = MarketChange.of(report);
-            session().listings().refresh(() -> {
-                if (open && !isClosed()) {
+            session().listings().refresh(() -> guard(() -> {
+                if (open) {
                     conversation().onMarket(change);
                     serveSoon();
                 }
-            });
+            }));
             return;
         }
         conversation().onReport(report, streamId);

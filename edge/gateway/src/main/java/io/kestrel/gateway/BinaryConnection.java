@@ -144,6 +144,11 @@ final class BinaryConnection implements BrokerPort {
     }
 
     @Override
+    public void onFault(RuntimeException fault) {
+        link.fail(fault);
+    }
+
+    @Override
     public long queuedBytes() {
         return link.queuedBytes();
     }

@@ -208,11 +208,11 @@ final class WebSocketConnection extends TextConnection<JsonFields>
             return;
         }
         MarketChange change = MarketChange.of(report);
-        anySession().listings().refresh(() -> {
-            if (replies != null && !isClosed()) {
+        anySession().listings().refresh(() -> guard(() -> {
+            if (replies != null) {
                 send(replies.market(change));
             }
-        });
+        }));
     }
 
     @Override

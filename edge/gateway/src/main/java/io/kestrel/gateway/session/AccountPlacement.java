@@ -53,7 +53,7 @@ final class AccountPlacement {
             OmsGroup group = groupOf(session.account());
             if (group != null) {
                 forget(session);
-                session.join(group);
+                session.guard(() -> session.join(group));
             } else if (cameAt <= allAsOf) {
                 forget(session);
                 refuse(session, session.account());

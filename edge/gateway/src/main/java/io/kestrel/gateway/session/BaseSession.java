@@ -95,7 +95,7 @@ public abstract sealed class BaseSession permits Session, RangeSession {
             }
         });
         // Later, so that a port is never called before it knows its session.
-        sessions.timers().at(sessions.platform.nanoTime(), this::start);
+        later(0, this::start);
     }
 
     /** Ends the session. Whatever has reached order management still takes effect. */
@@ -104,9 +104,34 @@ public abstract sealed class BaseSession permits Session, RangeSession {
             closed = true;
             cancelDeadline();
             sessions.traffic.onClose(cause);
-            release();
+            try {
+                release();
+            } catch (RuntimeException fault) {
+                // Its orders might never be cancelled. If the process stops, its lease lapses.
+                throw new AssertionError("cannot let go of a session of " + identity, fault);
+            }
             port.close(new TraderMessage.Closed(cause, detail));
         }
+    }
+
+    /** Does work for this session alone, so that an exception ends it and not the process. */
+    final void guard(Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException fault) {
+            fail(fault);
+        }
+    }
+
+    /** The same, after a delay. */
+    final void later(long afterNs, Runnable work) {
+        sessions.timers().at(sessions.platform.nanoTime() + afterNs, () -> guard(work));
+    }
+
+    /** Ends the session because work for it threw. */
+    public final void fail(RuntimeException fault) {
+        close(CloseCause.UNAVAILABLE, sessions.logFault(identity, fault));
+        port.onFault(fault);
     }
 
     /** Moves a request's deadline from the clock that the logon named, if it named one, to a group's. */
@@ -166,13 +191,13 @@ public abstract sealed class BaseSession permits Session, RangeSession {
         if (condition.getAsBoolean()) {
             then.run();
         } else {
-            sessions.timers().at(sessions.platform.nanoTime() + LOOK_NS, () -> when(condition, then));
+            later(LOOK_NS, () -> when(condition, then));
         }
     }
 
     final void setDeadline(long afterNs, Runnable action) {
         cancelDeadline();
-        deadline = sessions.timers().deadline(sessions.platform.nanoTime() + afterNs, action);
+        deadline = sessions.timers().deadline(sessions.platform.nanoTime() + afterNs, () -> guard(action));
     }
 
     private void cancelDeadline() {

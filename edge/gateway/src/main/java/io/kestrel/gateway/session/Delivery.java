@@ -82,6 +82,15 @@ final class Delivery {
 
     /** Takes one of the account's reports from a scan, and returns whether it wants more. */
     boolean onScanned(ReportReader report) {
+        try {
+            return takeScanned(report);
+        } catch (RuntimeException fault) {
+            session.fail(fault);
+            return false;
+        }
+    }
+
+    private boolean takeScanned(ReportReader report) {
         long number = report.decode().number;
         if (number <= sentReport) {
             return true;
@@ -104,7 +113,7 @@ final class Delivery {
         if (cursorClaimed && cursorId > group.catchUp.trimmedId()) {
             resumeAfter(sentReport, 0);
         } else {
-            sendSnapshot();
+            session.guard(this::sendSnapshot);
         }
     }
 
@@ -162,7 +171,7 @@ final class Delivery {
         if (Eras.hasLeapt(sentReport, latestReport)) {
             // Before a leap, the same numbers may stand for other reports than the trader has had. Later, so that the
             // port has answered the logon.
-            sessions.timers().at(sessions.platform.nanoTime(), this::sendSnapshot);
+            session.later(0, this::sendSnapshot);
         } else if (!live) {
             group.catchUp.add(this);
         }

@@ -184,6 +184,11 @@ final class Leg implements Reading.Sink {
         }
     }
 
+    @Override
+    public void onFault(RuntimeException fault) {
+        session.fail(fault);
+    }
+
     private void loseThrough(long streamId) {
         epoch = loginEpoch;
         cursorId = streamId;

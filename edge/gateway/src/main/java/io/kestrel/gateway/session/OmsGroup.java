@@ -62,7 +62,7 @@ final class OmsGroup {
     }
 
     void logIn(int account, long token, int keySerial, int options, long lastReport, long streamId, long openedNs) {
-        lease.onLogIn();
+        lease.onLogIn(account, token);
         long unseenId = feed.lastIdBefore(openedNs) + 1;
         Submission.login(
                 submitter.control(), account, token, keySerial, lease.id, options, lastReport, unseenId, streamId);
@@ -71,6 +71,11 @@ final class OmsGroup {
     void logOut(int account, long token) {
         Submission.disconnect(submitter.control(), account, token);
         lease.onLogOut(account, token);
+    }
+
+    /** A session that was sent away keeps its token until it is logged out, which would end a successor that shared it. */
+    boolean hasToken(int account, long token) {
+        return feed.hasToken(account, token) || lease.isHeldBy(account, token);
     }
 
     /** Returns a number for {@link #cancel}, which is negative for a save. A refused call is answered with {@link OmsReply.Failed}. */

@@ -40,7 +40,7 @@ final class Outflow {
             return;
         }
         if (port.queuedBytes() <= sessions.queueLimitBytes() / 2) {
-            next.run();
+            session.guard(next);
         } else if (stalledNs >= STALL_NS) {
             session.close(CloseCause.SLOW_READER, "nothing was read for " + STALL_NS / 1_000_000_000 + " s");
         } else {
@@ -48,10 +48,7 @@ final class Outflow {
             long stalledThenNs =
                     (outstanding < outstandingBefore ? 0 : stalledNs) + (port.mayHoldConfirmation() ? 0 : waitNs);
             long nextWaitNs = Math.min(2 * waitNs, LAST_LOOK_NS);
-            sessions.timers()
-                    .at(
-                            sessions.platform.nanoTime() + waitNs,
-                            () -> look(next, nextWaitNs, outstanding, stalledThenNs));
+            session.later(waitNs, () -> look(next, nextWaitNs, outstanding, stalledThenNs));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.kestrel.gateway.session;
 
-import io.kestrel.client.Timers;
 import io.kestrel.platform.Allowance;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.AccountRange;
@@ -32,7 +31,6 @@ final class RangePlacement {
     }
 
     private final Platform platform;
-    private final Timers timers;
     private final List<OmsGroup> groups;
     private final AccountPlacement placement;
     private final Map<String, Use> useBySubject = new HashMap<>();
@@ -40,9 +38,8 @@ final class RangePlacement {
     /** Zero where it is not known. Accounts never move. */
     private byte[] groupByAccount = {};
 
-    RangePlacement(Platform platform, Timers timers, List<OmsGroup> groups, AccountPlacement placement) {
+    RangePlacement(Platform platform, List<OmsGroup> groups, AccountPlacement placement) {
         this.platform = platform;
-        this.timers = timers;
         this.groups = groups;
         this.placement = placement;
     }
@@ -60,7 +57,7 @@ final class RangePlacement {
         Use use = useBySubject.computeIfAbsent(session.identity.subject(), subject -> new Use());
         long nowNs = platform.nanoTime();
         if (use.logons.isSpent(nowNs)) {
-            timers.at(nowNs + use.logons.waitNs(nowNs), () -> place(session));
+            session.later(use.logons.waitNs(nowNs), () -> place(session));
         } else if (use.open.size() >= MAX_OPEN_A_KEY) {
             session.close(CloseCause.UNAVAILABLE, "the key has too many logons here");
         } else {

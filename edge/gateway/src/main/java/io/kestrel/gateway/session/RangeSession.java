@@ -180,6 +180,8 @@ public final class RangeSession extends BaseSession {
             close(
                     CloseCause.NOT_ALLOWED,
                     "the key trades for accounts " + keyRange.subject() + ", not " + range.subject());
+        } else if (asked.marks().stream().anyMatch(mark -> mark.epoch() < 0 || mark.streamId() < 0)) {
+            close(CloseCause.MALFORMED, "a cursor's epochs and stream IDs must be at least 0");
         } else {
             sessions.ranges.place(this);
         }
@@ -194,7 +196,7 @@ public final class RangeSession extends BaseSession {
 
     /** For the few calls of a logon. The answer does not come if the session closes first. */
     void call(OmsGroup group, OmsCall call, Consumer<OmsReply> answer) {
-        long id = group.call(call, answer);
+        long id = group.call(call, reply -> guard(() -> answer.accept(reply)));
         callCancels.add(() -> group.cancel(id));
     }
 
@@ -280,7 +282,7 @@ public final class RangeSession extends BaseSession {
     }
 
     private void ask(Leg leg, OmsCall.Query query, Consumer<OmsReply> answer) {
-        if (!leg.asker.ask(query, answer)) {
+        if (!leg.asker.ask(query, reply -> guard(() -> answer.accept(reply)))) {
             onWaste();
             answer.accept(TraderQueries.TOO_MANY);
         }

@@ -83,7 +83,7 @@ final class ReportFeed implements Reading.Sink {
         session.older = newest;
         sessions.put(session.account(), session);
         reading.add(session.account());
-        reading.whenPicked(session::logIn);
+        reading.whenPicked(() -> session.guard(session::logIn));
         findTailIfIdle();
         return true;
     }
@@ -95,7 +95,7 @@ final class ReportFeed implements Reading.Sink {
         }
         brokersByHandle.put(leg.handle, leg);
         reading.add(AccountRange.BROKERS);
-        reading.whenPicked(leg::logIn);
+        reading.whenPicked(() -> leg.session.guard(leg::logIn));
         findTailIfIdle();
         return true;
     }
@@ -198,7 +198,7 @@ final class ReportFeed implements Reading.Sink {
     private void onBrokersLogin(Report report, long streamId) {
         Leg leg = brokersByHandle.get(report.token);
         if (leg != null) {
-            leg.onLogin(report, streamId);
+            leg.session.guard(() -> leg.onLogin(report, streamId));
         }
     }
 

@@ -245,7 +245,7 @@ public final class Session extends BaseSession {
                     "a trader may ask only for instruments, assets and its own balances and orders"));
         } else {
             asker = asker != null ? asker : requireNonNull(group).queries.newAsker();
-            if (!asker.ask(query, answer)) {
+            if (!asker.ask(query, reply -> guard(() -> answer.accept(reply)))) {
                 onWaste();
                 answer.accept(TraderQueries.TOO_MANY);
             }
@@ -295,7 +295,7 @@ public final class Session extends BaseSession {
     }
 
     boolean maySendAway(long nowNs) {
-        return lane != null && stage == Stage.OPEN && sessions.shareOf(account).maySendAway(nowNs);
+        return lane != null && stage == Stage.OPEN && share().maySendAway(nowNs);
     }
 
     /** To cancel-on-disconnect this is like the gateway's death: the orders stay if the trader is back within a lease's time. */
@@ -303,13 +303,16 @@ public final class Session extends BaseSession {
         if (closed) {
             return;
         }
-        sessions.shareOf(account).onSentAway(nowNs);
-        loginSent = false;
+        share().onSentAway(nowNs);
+        // A watcher has no login, and its token may be a trader's.
+        if (loginSent) {
+            loginSent = false;
+            sessions.timers()
+                    .at(
+                            nowNs + TimeUnit.MILLISECONDS.toNanos(Submission.LEASE_MS),
+                            () -> requireNonNull(group).logOut(account, logon.token()));
+        }
         close(CloseCause.UNAVAILABLE, cause);
-        sessions.timers()
-                .at(
-                        nowNs + TimeUnit.MILLISECONDS.toNanos(Submission.LEASE_MS),
-                        () -> requireNonNull(group).logOut(account, logon.token()));
     }
 
     @Override
@@ -359,13 +362,13 @@ public final class Session extends BaseSession {
         if (waitNs == 0) {
             sessions.placement.place(this);
         } else {
-            sessions.timers().at(sessions.platform.nanoTime() + waitNs, this::placeInTurn);
+            later(waitNs, this::placeInTurn);
         }
     }
 
     void join(OmsGroup found) {
         group = found;
-        if (found.feed.hasToken(account, logon.token())) {
+        if (!watches() && found.hasToken(account, logon.token())) {
             close(CloseCause.SUPERSEDED, "another connection has this token; count the attempt up for each");
         } else if (!found.submitter.hasRoomForControl() || !found.feed.add(this)) {
             close(CloseCause.UNAVAILABLE, "too many logons are waiting for order management");
@@ -400,7 +403,7 @@ public final class Session extends BaseSession {
         id[0] = requireNonNull(group).call(call, reply -> {
             answered[0] = true;
             calls.remove(id[0]);
-            answer.accept(reply);
+            guard(() -> answer.accept(reply));
         });
         if (!answered[0]) {
             calls.add(id[0]);
@@ -408,9 +411,16 @@ public final class Session extends BaseSession {
     }
 
     void onReport(ReportReader reader) {
-        if (closed) {
-            return;
+        try {
+            if (!closed) {
+                take(reader);
+            }
+        } catch (RuntimeException fault) {
+            fail(fault);
         }
+    }
+
+    private void take(ReportReader reader) {
         Report report = reader.decode();
         if (watch != null) {
             if (watch.take(report, reader.id())) {
@@ -449,7 +459,7 @@ public final class Session extends BaseSession {
 
     void onMarket(ReportReader reader) {
         if (loggedOn && !closed && !closeIfSwamped()) {
-            port.sendReport(streamId(), reader.bytes());
+            guard(() -> port.sendReport(streamId(), reader.bytes()));
         }
     }
 
@@ -500,7 +510,7 @@ public final class Session extends BaseSession {
                     port.onLoggedOn(answer, asked);
                 });
         if (logon.takeOver() && !watches()) {
-            sessions.timers().at(sessions.platform.nanoTime() + SPREAD_NS, answerOnceConfirmed);
+            later(SPREAD_NS, answerOnceConfirmed);
         } else {
             answerOnceConfirmed.run();
         }

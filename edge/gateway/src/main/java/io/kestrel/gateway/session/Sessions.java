@@ -1,5 +1,6 @@
 package io.kestrel.gateway.session;
 
+import java.util.Arrays;
 import io.kestrel.client.Timers;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
@@ -54,7 +55,7 @@ public final class Sessions {
         this.polledNs = platform.nanoTime();
         this.retentionBytes = config.tuning().reportRetentionBytes();
         this.relief = new Relief(platform, nodeKey);
-        this.ranges = new RangePlacement(platform, timers, groups, placement);
+        this.ranges = new RangePlacement(platform, groups, placement);
         onGrowth(config);
     }
 
@@ -144,6 +145,13 @@ public final class Sessions {
             groups.get(i).poll(nowNs);
         }
         return more;
+    }
+
+    /** Logs an exception in the work for one connection, and returns what to tell its trader. */
+    public String logFault(Object who, RuntimeException fault) {
+        platform.log("closing the connection of " + who + ": it caused " + fault + " at "
+                + Arrays.stream(fault.getStackTrace()).limit(5).toList());
+        return "the gateway failed while it served this connection; its log has the cause";
     }
 
     long polledNs() {

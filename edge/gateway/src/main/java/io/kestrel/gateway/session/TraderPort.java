@@ -49,6 +49,9 @@ public interface TraderPort extends Pausable {
     /** Tells the trader why, and closes the connection. It is the last call. */
     void close(TraderMessage.Closed closed);
 
+    /** Follows the close of a session whose work threw. A simulated link throws it again, so that no test passes over it. */
+    default void onFault(RuntimeException fault) {}
+
     /** Bytes that are on their way to the trader. */
     long queuedBytes();
 

@@ -63,6 +63,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     private final long openedNs;
     private final Inbox<M> inbox = new Inbox<>(this::decode);
     private final MemoryPool.Share held;
+    private final Runnable turn = this::takeTurn;
 
     private @Nullable BaseSession session;
     private @Nullable Pulse pulse;
@@ -143,7 +144,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             onChecked(checked, open);
         } else {
             var unused =
-                    checked.whenComplete((genuine, refusal) -> server.loop().execute(() -> onChecked(checked, open)));
+                    checked.whenComplete((genuine, refusal) -> server.loop().execute(() -> guard(() -> onChecked(checked, open))));
         }
     }
 
@@ -236,7 +237,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
                 intervalMs,
                 () -> {
                     if (session != null) {
-                        beat.run();
+                        guard(beat);
                     }
                 },
                 cause -> end(CloseCause.SILENT, cause));
@@ -335,11 +336,22 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         listedMessages = inbox.size();
         anySession().listings().refresh(() -> {
             awaitingListings = false;
-            if (!closed) {
-                then.run();
-                serveSoon();
-            }
+            guard(then);
+            serveSoon();
         });
+    }
+
+    /** Does work for this connection alone, unless it has closed. An exception ends it, and not the process. */
+    protected final void guard(Runnable work) {
+        try {
+            if (!closed) {
+                work.run();
+            }
+        } catch (MalformedException e) {
+            end(CloseCause.MALFORMED, String.valueOf(e.getMessage()));
+        } catch (RuntimeException fault) {
+            end(CloseCause.UNAVAILABLE, server.sessions().logFault(channel.remoteAddress(), fault));
+        }
     }
 
     protected final void serveSoon() {
@@ -391,12 +403,12 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         if (pulse != null) {
             pulse.stop();
         }
-        onClose(cause);
-        passGathered();
         // Behind what is queued, and after this call: closing a channel calls its handlers.
         channel.eventLoop()
                 .execute(() -> channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(flushed -> channel.close()));
         unlessGoneWithin(LINGER_MS, channel::close);
+        onClose(cause);
+        passGathered();
     }
 
     @Override
@@ -462,16 +474,21 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     final void serve() {
         due = false;
         flushFollows = true;
+        guard(turn);
+        flushFollows = false;
+        if (inputEnded) {
+            guard(this::part);
+        }
+        passGathered();
+    }
+
+    private void takeTurn() {
         if (overflowed) {
             end(CloseCause.UNAVAILABLE, "too many messages are waiting for their turn");
         } else if (!greeted && leavesUnread(MemoryPool.FLOOR_BYTES)) {
             end(CloseCause.SLOW_READER, "too much is unread before the logon");
         }
-        try {
-            takeMessages();
-        } catch (MalformedException e) {
-            end(CloseCause.MALFORMED, String.valueOf(e.getMessage()));
-        }
+        takeMessages();
         if (!closed) {
             afterTurn();
             boolean wasFull = !hasRoomToWrite();
@@ -483,11 +500,6 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             watchQueue();
             channel.config().setAutoRead(!isDeaf());
         }
-        flushFollows = false;
-        if (inputEnded && !closed) {
-            part();
-        }
-        passGathered();
     }
 
     private void part() {

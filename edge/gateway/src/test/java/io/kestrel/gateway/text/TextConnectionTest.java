@@ -43,6 +43,15 @@ class TextConnectionTest {
     }
 
     @Test
+    void anExceptionInATurnEndsOnlyThatConnection() {
+        withConnection(connection -> {
+            connection.receive("fault");
+
+            assertThat(connection.ends).containsExactly(CloseCause.UNAVAILABLE);
+        });
+    }
+
+    @Test
     void aFrozenTraderIsClosedAsSilent() {
         withConnection(connection -> {
             connection.socket.frozen = true;
@@ -195,6 +204,9 @@ class TextConnectionTest {
 
         @Override
         protected void onMessage(String message) {
+            if (message.equals("fault")) {
+                throw new ArithmeticException(message);
+            }
             taken.add(message);
         }
 

@@ -88,6 +88,21 @@ class BrokerSessionsTest {
     }
 
     @Test
+    void aCursorBeforeTheStreamsStartIsMalformedAndOustsNobody() {
+        TradingFloor floor = new TradingFloor();
+        Desk first = ready(floor, PATIENT);
+        long epoch = first.session.cursor().marks().get(0).epoch();
+        BrokerCursor negative = new BrokerCursor(List.of(new BrokerCursor.Mark(1, epoch, -1)));
+
+        TradingFloor.Raw second = floor.connect(KEY);
+        second.send(new TraderMessage.BrokerLogon(1, 1L << 40 | 1, true, 5_000, 0, false, 0, 0, true, negative));
+        floor.world.runFor(World.SECONDS);
+
+        assertThat(second.messages).singleElement().extracting("cause").isEqualTo(CloseCause.MALFORMED);
+        assertThat(first.session.isLoggedOn()).isTrue();
+    }
+
+    @Test
     void aLaterRunGetsExactlyTheReportsAfterItsCursorAndGoesOnWithEachAccountsNumber() {
         TradingFloor floor = new TradingFloor(2, AMPLE);
         Desk earlier = ready(floor, PATIENT);

@@ -1,5 +1,9 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.protocol.Writer;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.platform.Address;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
 import static io.kestrel.simulator.exchange.TradingFloor.OTHER;
@@ -79,6 +83,62 @@ class SlowGatewayTest {
         floor.world.runFor(5 * World.SECONDS);
 
         assertThat(alice.disconnects).isEmpty();
+    }
+
+    @Test
+    void watchersThatWereSentAwayCostNoLaterTraderItsOrders() {
+        sendAway(Scope.WATCH, FIRST_ACCOUNT + 1);
+        floor.world.runFor(6 * World.SECONDS);
+
+        Seat alice = floor.logOn(FIRST_ACCOUNT, PROTECTED, WATCHED);
+        rest(alice);
+        floor.world.runFor(8 * World.SECONDS);
+
+        assertThat(alice.disconnects).isEmpty();
+        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(1);
+    }
+
+    @Test
+    void aWatcherThatIsSentAwayLeavesTheTraderWithItsTokenAlone() {
+        Raw trader = logOn(Scope.TRADE, FIRST_ACCOUNT, OTHER);
+        sendAway(Scope.WATCH, FIRST_ACCOUNT);
+        floor.world.runFor(6 * World.SECONDS);
+
+        Request order = TradingFloor.request(true, GTC);
+        order.account = FIRST_ACCOUNT;
+        order.number = 1;
+        Writer frame = new Writer().u8(TraderMessage.REQUESTS);
+        order.write(frame);
+        trader.link().send(frame.view());
+        floor.world.runFor(World.SECONDS);
+
+        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(1);
+    }
+
+    /** The first connection's logout, which is still to come, would end the second without a word. */
+    @Test
+    void theTokenOfATraderThatWasSentAwayGetsInNoMore() {
+        sendAway(Scope.TRADE, FIRST_ACCOUNT);
+
+        assertThat(logOn(Scope.TRADE, FIRST_ACCOUNT, WATCHED).messages)
+                .singleElement()
+                .extracting("cause")
+                .isEqualTo(CloseCause.SUPERSEDED);
+    }
+
+    private void sendAway(Scope scope, int account) {
+        Raw raw = logOn(scope, account, WATCHED);
+        floor.gatewayHost.setProcessorPercent(20);
+        floor.await("it is sent away", () -> raw.messages.toString().contains("is slow"));
+        floor.gatewayHost.setProcessorPercent(100);
+    }
+
+    /** Always with the same token. */
+    private Raw logOn(Scope scope, int account, Address gateway) {
+        Raw raw = floor.connect(SimKeys.of(scope, "" + account), gateway);
+        raw.send(new TraderMessage.Logon(1, TraderMessage.Logon.token(7, 1), true, false, 0, 0, false, 60_000));
+        floor.await("the logon is answered", () -> !raw.messages.isEmpty());
+        return raw;
     }
 
     private void rest(Seat seat) {

@@ -1,5 +1,8 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.protocol.CloseCause;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
@@ -91,6 +94,33 @@ class TraderPortTest {
         assertThat(port.messages).last().asString().contains("nothing was read");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"logon", "missed report", "live report", "reply"})
+    void anExceptionInWorkForOneSessionEndsOnlyThat(String work) {
+        Seat bystander = floor.logOn(FIRST_ACCOUNT + 1, TradingFloor.WATCHED);
+        Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
+        alice.order(1, false, GTC);
+        floor.await("the order rests", () -> alice.answers.size() == 1);
+
+        port.failsAt = work.equals("logon") ? "logon" : "report";
+        Session session = logOn();
+        switch (work) {
+            case "missed report" -> session.sendReportsAfter(ReportCursor.START);
+            case "live report" -> {
+                session.sendReportsAfter(alice.session.cursor());
+                floor.logOn(FIRST_ACCOUNT + 2, OTHER).order(1, true, IOC);
+            }
+            case "reply" -> session.query(new OmsCall.GetAssets(0), reply -> port.failAt("report"));
+            default -> {}
+        }
+        floor.world.runFor(World.SECONDS);
+        bystander.order(1, false, GTC);
+        floor.await("the bystander is answered", () -> bystander.answers.size() == 1);
+
+        assertThat(port.messages).last().extracting("cause").isEqualTo(CloseCause.UNAVAILABLE);
+        assertThat(bystander.disconnects).isEmpty();
+    }
+
     private void holdAReportBack() {
         port.queuedBytes = Integer.MAX_VALUE;
         port.outstandingBytes = 1_000;
@@ -116,14 +146,23 @@ class TraderPortTest {
         long queuedBytes;
         long outstandingBytes;
         boolean messagesWait;
+        String failsAt = "";
+
+        void failAt(String work) {
+            if (work.equals(failsAt)) {
+                throw new ArithmeticException(work);
+            }
+        }
 
         @Override
         public void onLoggedOn(TraderMessage.LoggedOn loggedOn, ReportCursor asked) {
+            failAt("logon");
             messages.add(loggedOn);
         }
 
         @Override
         public void sendReport(long streamId, Reader report) {
+            failAt("report");
             reports.add(new Report().read(report).kind);
         }
 

@@ -31,6 +31,11 @@ public final class Reading {
 
         /** The reading has stopped: the next report is trimmed, or the stream differs from what was read. */
         void onFailure(KestrelException cause);
+
+        /** Work for this reading threw. Only a sink that serves a single session can end that alone. */
+        default void onFault(RuntimeException fault) {
+            throw fault;
+        }
     }
 
     private final ReportSource source;
@@ -112,7 +117,11 @@ public final class Reading {
 
     void fail(KestrelException cause) {
         stop();
-        sink.onFailure(cause);
+        try {
+            sink.onFailure(cause);
+        } catch (RuntimeException fault) {
+            sink.onFault(fault);
+        }
     }
 
     void unsubscribe() {
@@ -153,6 +162,14 @@ public final class Reading {
 
     /** Called only while it is running and the source has a member. */
     void poll() {
+        try {
+            keepSubscribed();
+        } catch (RuntimeException fault) {
+            sink.onFault(fault);
+        }
+    }
+
+    private void keepSubscribed() {
         if (first == null) {
             subscribe();
         } else if (!changed.isEmpty()) {
@@ -194,7 +211,11 @@ public final class Reading {
             reports.wrap(excerpt, lastId);
             lastId = end.id();
             last = end;
-            sink.onReports(reports);
+            try {
+                sink.onReports(reports);
+            } catch (RuntimeException thrown) {
+                sink.onFault(thrown);
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.gateway.session.submit;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Submission;
@@ -17,6 +19,8 @@ import java.util.function.Consumer;
 public final class Lease {
     private static final long RENEWAL_NS = TimeUnit.MILLISECONDS.toNanos(Submission.LEASE_RENEWAL_MS);
 
+    private record Holder(int account, long token) {}
+
     private static final class Leaver {
         final OmsCall.Departure departure;
         /** Its disconnect is applied once this much of all that has been submitted is. */
@@ -32,7 +36,7 @@ public final class Lease {
     private final Submitter submitter;
     private final BiConsumer<OmsCall, Consumer<OmsReply>> caller;
     private final Deque<Leaver> leavers = new ArrayDeque<>();
-    private int holders;
+    private final Set<Holder> holders = new HashSet<>();
     private long renewedNs;
     private boolean calling;
 
@@ -44,18 +48,22 @@ public final class Lease {
     }
 
     /** Any session may need the lease: it can inherit orders that are to be cancelled on a disconnect. */
-    public void onLogIn() {
-        holders++;
+    public void onLogIn(int account, long token) {
+        holders.add(new Holder(account, token));
+    }
+
+    public boolean isHeldBy(int account, long token) {
+        return holders.contains(new Holder(account, token));
     }
 
     /** Call it once the disconnect has been given to the submitter. */
     public void onLogOut(int account, long token) {
-        holders--;
+        holders.remove(new Holder(account, token));
         leavers.add(new Leaver(new OmsCall.Departure(account, token)));
     }
 
     public void poll(long nowNs) {
-        if (nowNs - renewedNs < RENEWAL_NS || (holders == 0 && leavers.isEmpty())) {
+        if (nowNs - renewedNs < RENEWAL_NS || (holders.isEmpty() && leavers.isEmpty())) {
             return;
         }
         renewedNs = nowNs;
@@ -67,7 +75,7 @@ public final class Lease {
         if (!calling && (submitter.hasWaitingControl() || submitter.waitNs(nowNs) >= RENEWAL_NS / 2)) {
             overtake();
         }
-        if (holders > 0 && submitter.hasRoomForControl()) {
+        if (!holders.isEmpty() && submitter.hasRoomForControl()) {
             Submission.lease(submitter.control(), id);
         }
     }
