@@ -375,12 +375,14 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     public void sendReport(long streamId, Reader bytes) {
         if (report.read(bytes).kind == Report.Kind.MARKET) {
             MarketChange change = MarketChange.of(report);
-            session().listings().refresh(() -> guard(() -> {
-                if (open) {
-                    conversation().onMarket(change);
-                    serveSoon();
-                }
-            }));
+            session()
+                    .listings()
+                    .refresh(() -> guard(() -> {
+                        if (open) {
+                            conversation().onMarket(change);
+                            serveSoon();
+                        }
+                    }));
             return;
         }
         conversation().onReport(report, streamId);

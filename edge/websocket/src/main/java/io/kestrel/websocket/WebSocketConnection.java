@@ -208,11 +208,13 @@ final class WebSocketConnection extends TextConnection<JsonFields>
             return;
         }
         MarketChange change = MarketChange.of(report);
-        anySession().listings().refresh(() -> guard(() -> {
-            if (replies != null) {
-                send(replies.market(change));
-            }
-        }));
+        anySession()
+                .listings()
+                .refresh(() -> guard(() -> {
+                    if (replies != null) {
+                        send(replies.market(change));
+                    }
+                }));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.kestrel.gateway.session;
 
-import java.util.Arrays;
 import io.kestrel.client.Timers;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
@@ -17,6 +16,7 @@ import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -143,8 +143,8 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         if (checked.isDone()) {
             onChecked(checked, open);
         } else {
-            var unused =
-                    checked.whenComplete((genuine, refusal) -> server.loop().execute(() -> guard(() -> onChecked(checked, open))));
+            var unused = checked.whenComplete((genuine, refusal) ->
+                    server.loop().execute(() -> guard(() -> onChecked(checked, open))));
         }
     }
 

@@ -1,9 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import io.kestrel.protocol.Writer;
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.CloseCause;
-import io.kestrel.platform.Address;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
 import static io.kestrel.simulator.exchange.TradingFloor.OTHER;
@@ -11,8 +7,12 @@ import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.TraderOptions;
+import io.kestrel.platform.Address;
 import io.kestrel.platform.Scope;
+import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
+import io.kestrel.protocol.Writer;
 import io.kestrel.simulator.exchange.TradingFloor.Raw;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.World;

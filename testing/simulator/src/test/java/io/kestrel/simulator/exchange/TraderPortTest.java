@@ -1,8 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import io.kestrel.protocol.CloseCause;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
@@ -15,6 +12,7 @@ import io.kestrel.gateway.session.Session;
 import io.kestrel.gateway.session.TraderPort;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
+import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
@@ -25,6 +23,8 @@ import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway's session does for a format that, as FIX does, keeps its own state and holds reports back. */
 class TraderPortTest {
