@@ -92,13 +92,13 @@ public final class OmsMachine implements Machine {
         matching = new MatchingLink(group, state, outboxes);
         record = new RecordParts(state, outboxes.named(Streams.requests(group)));
         receipts = new Receipts(group, state, reporter, record, matching, this::onBustStep);
-        sessions = new Logins(state, matching, reporter);
+        Outbox trades = outboxes.named(Streams.trades(group));
+        ChangeWriter changes = new ChangeWriter(state, outboxes.named(Streams.changes(group)), trades);
+        sessions = new Logins(state, matching, reporter, changes);
         Treasury treasury = new Treasury(group, state);
         leases = sessions.leases();
         dispatcher = new BatchDispatcher(
                 state, new RequestDesk(state, matching, reporter, sessions, record.writer), sessions);
-        Outbox trades = outboxes.named(Streams.trades(group));
-        ChangeWriter changes = new ChangeWriter(state, outboxes.named(Streams.changes(group)), trades);
         settlement = new Settlement(group, state, receipts, reporter, trades, changes, record.writer);
         busts = new BustDesk(group, state, matching, changes, reporter, settlement);
         administration = new Administration(state, treasury, sessions, matching, changes, reporter, busts);
@@ -447,6 +447,7 @@ public final class OmsMachine implements Machine {
         if (state.venue.hasRules2()) {
             boolean restored = state.venue.takeRestored();
             if (restored) {
+                sessions.brokers.afterRestore();
                 state.venue.matchingGroups().forEach(matching.states::handOverVenue);
             }
             if (restored || forced) {
@@ -468,7 +469,7 @@ public final class OmsMachine implements Machine {
     @Override
     public void restore(InputStream image) throws IOException {
         state.restore(image);
-        LossyRestore.applyRest(image, state);
+        LossyRestore.applyRest(image, state, sessions.brokers);
         checkRules();
         matching.openStreams();
     }

@@ -229,6 +229,10 @@ public final class TestOms {
 
     /** Goes on from its own image, as a restore with {@code --accept-data-loss} would. */
     public void restoreWithLoss(Identity... revoked) throws IOException {
+        restoreWithLoss(new LossyRestore(List.of(revoked), List.of()));
+    }
+
+    public void restoreWithLoss(LossyRestore kept) throws IOException {
         var bytes = new ByteArrayOutputStream();
         Image image = machine.image();
         byte[] piece = new byte[1 << 16];
@@ -237,7 +241,7 @@ public final class TestOms {
             more = image.writeTo(chunk);
             bytes.write(piece, 0, chunk.position());
         }
-        bytes.write(Writer.copyOf(LossyRestore.ENVELOPE.seal(new LossyRestore(List.of(revoked))))
+        bytes.write(Writer.copyOf(LossyRestore.ENVELOPE.seal(kept))
                 .byteArray());
         machine = new OmsMachine(group, outboxes(streams));
         machine.restore(new ByteArrayInputStream(bytes.toByteArray()));

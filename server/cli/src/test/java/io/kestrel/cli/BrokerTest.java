@@ -81,6 +81,29 @@ class BrokerTest {
         }
     }
 
+    @Test
+    void aRestoreNamesAClaimThatItsBackupLacksAndKeepsIt(@TempDir Path dir) throws Exception {
+        try (TestCluster test = new TestCluster(dir.resolve("cluster")).up("--replicas 1");
+                Cluster cluster = test.open()) {
+            String restore = "restore --from " + dir.resolve("backup");
+            test.ok("backup --to " + dir.resolve("backup"));
+            Key key = Keys.parse(test.ok("key broker 1-5").get(0));
+            Broker.connect(cluster.config().gatewayAddresses(), key, Tls.NONE, BrokerOptions.DEFAULT, new BrokerListener() {})
+                    .close();
+            test.ok("down");
+
+            test.run(restore).failedWith(1, "claim accounts 1-5 for broker key 1");
+            test.ok(restore + " --accept-data-loss");
+            test.ok("up");
+
+            String url = "ws://127.0.0.1:" + cluster.config().node("gateway-1").ports().webSocket();
+            try (JsonTrader json = new JsonTrader(HttpClient.newHttpClient(), url)) {
+                json.send("{'type':'logon','key':'" + test.ok("key trade 1").get(0) + "'}");
+                json.expect("{'type':'closed','cause':'superseded'}");
+            }
+        }
+    }
+
     /** Returns a cursor that has one report after it. */
     private static BrokerCursor tradeThroughCrashes(TestCluster test, Cluster cluster, Key key) throws IOException {
         BrokerOptions options = BrokerOptions.DEFAULT.withTrading(TraderOptions.DEFAULT.withoutDeadline());

@@ -1,6 +1,7 @@
 package io.kestrel.oms.sessions;
 
 import io.kestrel.oms.memory.ShortTable;
+import io.kestrel.oms.output.ChangeWriter;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.runs.Incoming;
 import io.kestrel.oms.tables.Accounts;
@@ -14,6 +15,7 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Submission;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
+import java.util.List;
 
 /**
  * Brokers' sessions, each for a range of accounts. They keep the accounts' own numbers and resend windows, and have no row for an
@@ -42,6 +44,8 @@ public final class BrokerLogins {
     private static final int HANDLE = 8;
     private static final int SESSION_WORDS = 9;
 
+    private final OmsState state;
+    private final ChangeWriter changes;
     private final Accounts accounts;
     private final Revocations revocations;
     private final Reporter reporter;
@@ -53,7 +57,9 @@ public final class BrokerLogins {
 
     private final LongArray logins;
 
-    BrokerLogins(OmsState state, Reporter reporter, Logins traders) {
+    BrokerLogins(OmsState state, Reporter reporter, ChangeWriter changes, Logins traders) {
+        this.state = state;
+        this.changes = changes;
         accounts = state.accounts;
         revocations = state.revocations;
         this.reporter = reporter;
@@ -134,6 +140,21 @@ public final class BrokerLogins {
         }
     }
 
+    /** Takes back a claim that a restore would forget, whatever the limit. Nothing may be reported yet: see {@link #afterRestore}. */
+    public void keepClaim(Identity key) {
+        if (state.venue.hasRules5() && !revocations.contains(key) && claims.rows().noneMatch(claim -> keyOf(claims, claim).equals(key))) {
+            AccountRange range = AccountRange.ofSubject(key.subject()).orElseThrow();
+            insert(claims, claims.size(), range.first(), range.last(), key.serial());
+        }
+    }
+
+    /** Ends the traders' sessions that the backup has in the accounts of a kept claim. */
+    public void afterRestore() {
+        if (state.venue.hasRules6()) {
+            claims.rows().filter(claim -> !revocations.contains(keyOf(claims, claim))).forEach(this::oustTraders);
+        }
+    }
+
     private Outcome judge(Submission login, int row) {
         if (revocations.contains(keyOf(login.keyFirst, login.keyLast, login.keySerial))) {
             return Outcome.REVOKED_KEY;
@@ -162,10 +183,19 @@ public final class BrokerLogins {
     private void claim(Submission login) {
         if (claimOf(login) < 0) {
             insert(claims, claims.size(), login);
-            int last = Math.min(login.keyLast, accounts.highestUsedAccount());
-            for (int accountId = login.keyFirst; accountId <= last; accountId++) {
-                traders.giveWayToBroker(accounts.slot(accountId));
+            oustTraders(claims.size() - 1);
+            if (state.venue.hasRules6()) {
+                // It takes rights away, so a recovery must see it as it sees a revocation.
+                Identity key = keyOf(claims, claims.size() - 1);
+                changes.write(state.auditTrail.add(traders.leases().logTimeMs(), key, BrokerClaim.actionOf(key), ""), List.of());
             }
+        }
+    }
+
+    private void oustTraders(int claim) {
+        long last = Math.min(claims.get(claim, KEY_LAST), accounts.highestUsedAccount());
+        for (int accountId = (int) claims.get(claim, KEY_FIRST); accountId <= last; accountId++) {
+            traders.giveWayToBroker(accounts.slot(accountId));
         }
     }
 
@@ -237,10 +267,14 @@ public final class BrokerLogins {
     }
 
     private static void insert(ShortTable table, int row, Submission login) {
+        insert(table, row, login.keyFirst, login.keyLast, login.keySerial);
+    }
+
+    private static void insert(ShortTable table, int row, int keyFirst, int keyLast, int keySerial) {
         table.insert(row);
-        table.set(row, KEY_FIRST, login.keyFirst);
-        table.set(row, KEY_LAST, login.keyLast);
-        table.set(row, KEY_SERIAL, login.keySerial);
+        table.set(row, KEY_FIRST, keyFirst);
+        table.set(row, KEY_LAST, keyLast);
+        table.set(row, KEY_SERIAL, keySerial);
     }
 
     private static boolean hasKey(ShortTable table, int row, Submission login) {

@@ -1,5 +1,6 @@
 package io.kestrel.oms.sessions;
 
+import io.kestrel.oms.output.ChangeWriter;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.tables.Accounts;
@@ -45,7 +46,7 @@ public final class Logins {
     /** By slot: {@link #owedBeforeRestore(int, Submission)} of the latest client, when it came. */
     private final LongArray owedBeforeRestore;
 
-    public Logins(OmsState state, MatchingLink matching, Reporter reporter) {
+    public Logins(OmsState state, MatchingLink matching, Reporter reporter, ChangeWriter changes) {
         this.state = state;
         accounts = state.accounts;
         windows = state.windows;
@@ -57,7 +58,7 @@ public final class Logins {
         loginReportIds = state.sinceRules4.array(0);
         loginTimesMs = state.sinceRules4.array(0);
         owedBeforeRestore = state.sinceRules4.array(0);
-        brokers = new BrokerLogins(state, reporter, this);
+        brokers = new BrokerLogins(state, reporter, changes, this);
     }
 
     /** See {@link MatchingLink#cancelWork}. */

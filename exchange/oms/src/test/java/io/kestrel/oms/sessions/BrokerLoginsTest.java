@@ -4,11 +4,14 @@ import static io.kestrel.protocol.Submission.TAKE_OVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.oms.Exchange;
+import io.kestrel.oms.LossyRestore;
 import io.kestrel.oms.TestOms;
+import io.kestrel.oms.TestStream;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Capacity;
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -16,7 +19,9 @@ import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Brokers' logins and tickets, given in the orders in which late and repeated batches can bring them. */
 class BrokerLoginsTest {
     private static final AccountRange KEY = new AccountRange(1_001, 1_100, 1);
+    private static final Identity BROKER = new Identity(Scope.BROKER, KEY.subject(), 1);
     private static final long ANN = 1L << Submission.ATTEMPT_BITS;
     private static final long BOB = 2 * ANN;
     private static final long CAT = 3 * ANN;
@@ -148,9 +154,37 @@ class BrokerLoginsTest {
         assertThat(old.machine.skippedItems()).isOne();
     }
 
+    @Test
+    void onlyAKeysFirstLoginIsAChange() {
+        long before = oms.stream("changes-1").lastId();
+        login(1_001, 1_050, ANN + 1, TAKE_OVER);
+        login(1_051, 1_100, BOB + 1, TAKE_OVER);
+
+        TestStream changes = oms.stream("changes-1");
+        assertThat(TestStream.decode(changes.block(before, changes.lastId()), Change.CODEC::read))
+                .map(change -> BrokerClaim.keyIn(((Change.Operated) change.event()).action()))
+                .containsExactly(Optional.of(BROKER));
+    }
+
+    @Test
+    void aClaimThatARestoreKeepsShutsTradeKeysOutUntilItsKeyIsRevoked() throws IOException {
+        oms.submit(batch -> Submission.login(batch, 1_001, BOB + 1, 1, 1, TAKE_OVER));
+        oms.restoreWithLoss(new LossyRestore(List.of(), List.of(BROKER, BROKER)));
+        oms.machine.startGeneration(2);
+        oms.machine.startEra(0, oms.timeMs);
+        assertThat(oms.reports()).map(report -> report.kind).endsWith(Report.Kind.SESSION_ENDED);
+
+        oms.submit(batch -> Submission.login(batch, 1_001, CAT + 1, 1, 1, TAKE_OVER));
+        assertThat(oms.reports()).map(report -> report.outcome).containsExactly(Outcome.FENCED);
+
+        oms.apply(new OmsChange.Revoke(BROKER));
+        oms.submit(batch -> Submission.login(batch, 1_001, CAT + 2, 1, 1, TAKE_OVER));
+        assertThat(oms.reports()).map(report -> report.kind).containsExactly(Report.Kind.LOGGED_IN);
+    }
+
     private void brokerComesAndGoes(long request) {
         send(login(1_001, 1_100, ANN + 1, TAKE_OVER).session, 1_001, request);
-        oms.apply(new OmsChange.Revoke(new Identity(Scope.BROKER, KEY.subject(), 1)));
+        oms.apply(new OmsChange.Revoke(BROKER));
         oms.reports();
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.operations.recovery;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.OmsClient;
+import io.kestrel.oms.sessions.BrokerClaim;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
@@ -11,6 +12,7 @@ import io.kestrel.operations.process.NodeProcess;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.Positions;
 import java.io.IOException;
@@ -29,8 +31,8 @@ import java.util.TreeMap;
 final class LastWord {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    /** Where a group's streams end, which keys it refuses, and which of its answers since the backup are in none of them. */
-    record Heard(Positions positions, List<Identity> revoked, List<String> refusals) {}
+    /** Where a group's streams end, which keys it refuses, which brokers' claims its history has, and which of its answers since the backup are in none of them. */
+    record Heard(Positions positions, List<Identity> revoked, List<Identity> claims, List<String> refusals) {}
 
     private final Cluster cluster;
     private final Backup backup;
@@ -112,12 +114,19 @@ final class LastWord {
                 List<Identity> revoked = oms.revocations();
                 NodeClient node = cluster.node(leader.get().name());
                 return Optional.of(new Heard(
-                        Positions.of(node.status(PATIENCE)), revoked, inFull ? refusals(group, oms, node) : List.of()));
+                        Positions.of(node.status(PATIENCE)), revoked, inFull ? claims(oms) : List.of(), inFull ? refusals(group, oms, node) : List.of()));
             }
         } catch (KestrelException ignored) {
             // It has stopped or lost the lead.
         }
         return Optional.empty();
+    }
+
+    /** The stream has them too, but it may have reached no ledger before the bus was lost. */
+    private static List<Identity> claims(OmsClient oms) {
+        return LostRefusals.entriesAfter(0, query -> oms.query(query, OmsReply.AuditTrail.class)).stream()
+                .flatMap(entry -> BrokerClaim.keyIn(entry.action()).stream())
+                .toList();
     }
 
     /** A failure here must not cost the revocations that were heard. */

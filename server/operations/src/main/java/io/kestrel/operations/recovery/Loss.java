@@ -27,6 +27,7 @@ final class Loss {
     private final Remains remains;
     private final List<String> lines = new ArrayList<>();
     private final Set<Identity> revoked = new LinkedHashSet<>();
+    private final Set<Identity> claims = new LinkedHashSet<>();
 
     Loss(Cluster cluster, Backup backup, Remains remains) {
         this.cluster = cluster;
@@ -49,6 +50,11 @@ final class Loss {
     /** The keys that anything which has outlived the backup knows to be revoked. */
     List<Identity> revoked() {
         return List.copyOf(revoked);
+    }
+
+    /** The broker keys that it knows to have claimed their accounts. */
+    List<Identity> claims() {
+        return List.copyOf(claims);
     }
 
     void add(String line) {
@@ -92,6 +98,7 @@ final class Loss {
     void compare(String group, LastWord.@Nullable Heard now, Map<String, Position> tails) throws IOException {
         if (now != null) {
             revoked.addAll(now.revoked());
+            claims.addAll(now.claims());
         }
         String doubt = now == null ? "its data folders on this machine cannot elect a leader" : doubtAbout(group);
         if (now == null || !doubt.isEmpty()) {
@@ -128,6 +135,7 @@ final class Loss {
         LostChanges changes = new LostChanges(remains, stream, afterId, lastId);
         lines.addAll(changes.lines());
         revoked.addAll(changes.revoked());
+        claims.addAll(changes.claims());
     }
 
     /** Why a group's streams may not show all that it has done since the backup; empty if they do. */

@@ -1,5 +1,6 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.oms.sessions.BrokerClaim;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Reader;
@@ -8,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** What a range of a changes stream did, which a backup or a survivor lacks. */
@@ -17,6 +19,7 @@ final class LostChanges {
     private final String stream;
     private final List<String> lines = new ArrayList<>();
     private final Set<Identity> revoked = new LinkedHashSet<>();
+    private final Set<Identity> claims = new LinkedHashSet<>();
     private long unnamed;
 
     LostChanges(Remains remains, String stream, long afterId, long lastId) throws IOException {
@@ -43,12 +46,18 @@ final class LostChanges {
         return revoked;
     }
 
+    Set<Identity> claims() {
+        return claims;
+    }
+
     /** What has no number in the audit trail only restates what was there, so to lose it is to lose nothing. */
     private void add(long id, Change change) {
         if (change.event() instanceof Change.Revoked revocation) {
             revoked.add(revocation.key());
         } else if (change.event() instanceof Change.Operated operated && change.number() != 0) {
-            if (lines.size() < MOST_NAMED || operated.action().startsWith("revoke")) {
+            Optional<Identity> claim = BrokerClaim.keyIn(operated.action());
+            claim.ifPresent(claims::add);
+            if (lines.size() < MOST_NAMED || claim.isPresent() || operated.action().startsWith("revoke")) {
                 lines.add(stream + ": ID " + id + describe(change.timeMs(), operated.by(), operated.action()));
             } else {
                 unnamed++;

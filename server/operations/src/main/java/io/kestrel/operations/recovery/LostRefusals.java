@@ -85,7 +85,7 @@ record LostRefusals(Backup backup, String group) {
                 0, query -> (OmsReply.AuditTrail) OmsReply.CODEC.decode(saved.onQuery(OmsCall.CODEC.encode(query)))));
     }
 
-    private static List<OmsReply.AuditEntry> entriesAfter(
+    static List<OmsReply.AuditEntry> entriesAfter(
             long number, Function<OmsCall.GetAuditTrail, OmsReply.AuditTrail> trail) {
         List<OmsReply.AuditEntry> entries = new ArrayList<>();
         for (boolean more = true; more; ) {

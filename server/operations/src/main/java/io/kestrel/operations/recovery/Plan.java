@@ -18,6 +18,7 @@ import java.util.List;
  * @param timeMs when all that it rests on had been read
  * @param busTails where the bus's streams ended then
  * @param folders those of order management and matching on the machine that planned
+ * @param claims broker keys whose accounts stay closed to trade keys, although the backup may not know it
  */
 public record Plan(
         String cluster,
@@ -28,7 +29,8 @@ public record Plan(
         @Since(2) List<Identity> revoked,
         @Since(4) long timeMs,
         @Since(4) List<Tail> busTails,
-        @Since(4) List<Folder> folders) {
+        @Since(4) List<Folder> folders,
+        @Since(6) List<Identity> claims) {
     /** A node's data folder, with a number that changes whenever the node starts. */
     public record Folder(String node, long runs) {}
 

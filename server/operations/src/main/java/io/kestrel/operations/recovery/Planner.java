@@ -10,6 +10,7 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.operations.Maintenance;
 import io.kestrel.operations.process.NodeProcess;
+import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.Eras;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -214,15 +216,18 @@ public final class Planner {
                         .map(stream ->
                                 new Plan.Tail(stream, loss.isNothing() ? requireNonNull(tails.get(stream)) : jump))
                         .toList(),
-                // The folders that told an unfinished restore of its revocations can no longer be run.
-                Stream.concat(
-                                unfinishedPlans().stream().flatMap(plan -> plan.revoked().stream()),
-                                loss.revoked().stream())
-                        .distinct()
-                        .toList(),
+                withUnfinished(Plan::revoked, loss.revoked()),
                 System.currentTimeMillis(),
                 busTails,
-                PlanAge.foldersBefore(cluster, generation));
+                PlanAge.foldersBefore(cluster, generation),
+                withUnfinished(Plan::claims, loss.claims()));
+    }
+
+    /** The folders that told an unfinished restore of its keys can no longer be run. */
+    private List<Identity> withUnfinished(Function<Plan, List<Identity>> keysOf, List<Identity> known) throws IOException {
+        return Stream.concat(unfinishedPlans().stream().map(keysOf).flatMap(List::stream), known.stream())
+                .distinct()
+                .toList();
     }
 
     /** No consumer reads across a jump, and the built-in bus keeps nothing from before one. */

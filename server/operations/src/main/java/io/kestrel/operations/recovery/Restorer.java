@@ -167,7 +167,7 @@ public final class Restorer {
             return;
         }
         InputStream end = plan.losesData() && Streams.kind(group).equals("oms")
-                ? sealed(LossyRestore.ENVELOPE, new LossyRestore(plan.revoked()))
+                ? sealed(LossyRestore.ENVELOPE, new LossyRestore(plan.revoked(), plan.claims()))
                 : InputStream.nullInputStream();
         try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), group))) {
             Transplant.found(settings, disk, witness, snapshot, image -> {
