@@ -241,8 +241,7 @@ public final class TestOms {
             more = image.writeTo(chunk);
             bytes.write(piece, 0, chunk.position());
         }
-        bytes.write(Writer.copyOf(LossyRestore.ENVELOPE.seal(kept))
-                .byteArray());
+        bytes.write(Writer.copyOf(LossyRestore.ENVELOPE.seal(kept)).byteArray());
         machine = new OmsMachine(group, outboxes(streams));
         machine.restore(new ByteArrayInputStream(bytes.toByteArray()));
     }

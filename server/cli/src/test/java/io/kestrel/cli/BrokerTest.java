@@ -88,7 +88,12 @@ class BrokerTest {
             String restore = "restore --from " + dir.resolve("backup");
             test.ok("backup --to " + dir.resolve("backup"));
             Key key = Keys.parse(test.ok("key broker 1-5").get(0));
-            Broker.connect(cluster.config().gatewayAddresses(), key, Tls.NONE, BrokerOptions.DEFAULT, new BrokerListener() {})
+            Broker.connect(
+                            cluster.config().gatewayAddresses(),
+                            key,
+                            Tls.NONE,
+                            BrokerOptions.DEFAULT,
+                            new BrokerListener() {})
                     .close();
             test.ok("down");
 
@@ -96,7 +101,8 @@ class BrokerTest {
             test.ok(restore + " --accept-data-loss");
             test.ok("up");
 
-            String url = "ws://127.0.0.1:" + cluster.config().node("gateway-1").ports().webSocket();
+            String url = "ws://127.0.0.1:"
+                    + cluster.config().node("gateway-1").ports().webSocket();
             try (JsonTrader json = new JsonTrader(HttpClient.newHttpClient(), url)) {
                 json.send("{'type':'logon','key':'" + test.ok("key trade 1").get(0) + "'}");
                 json.expect("{'type':'closed','cause':'superseded'}");

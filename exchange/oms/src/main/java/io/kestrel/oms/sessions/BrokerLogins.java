@@ -142,7 +142,9 @@ public final class BrokerLogins {
 
     /** Takes back a claim that a restore would forget, whatever the limit. Nothing may be reported yet: see {@link #afterRestore}. */
     public void keepClaim(Identity key) {
-        if (state.venue.hasRules5() && !revocations.contains(key) && claims.rows().noneMatch(claim -> keyOf(claims, claim).equals(key))) {
+        if (state.venue.hasRules5()
+                && !revocations.contains(key)
+                && claims.rows().noneMatch(claim -> keyOf(claims, claim).equals(key))) {
             AccountRange range = AccountRange.ofSubject(key.subject()).orElseThrow();
             insert(claims, claims.size(), range.first(), range.last(), key.serial());
         }
@@ -151,7 +153,9 @@ public final class BrokerLogins {
     /** Ends the traders' sessions that the backup has in the accounts of a kept claim. */
     public void afterRestore() {
         if (state.venue.hasRules6()) {
-            claims.rows().filter(claim -> !revocations.contains(keyOf(claims, claim))).forEach(this::oustTraders);
+            claims.rows()
+                    .filter(claim -> !revocations.contains(keyOf(claims, claim)))
+                    .forEach(this::oustTraders);
         }
     }
 
@@ -187,7 +191,9 @@ public final class BrokerLogins {
             if (state.venue.hasRules6()) {
                 // It takes rights away, so a recovery must see it as it sees a revocation.
                 Identity key = keyOf(claims, claims.size() - 1);
-                changes.write(state.auditTrail.add(traders.leases().logTimeMs(), key, BrokerClaim.actionOf(key), ""), List.of());
+                changes.write(
+                        state.auditTrail.add(traders.leases().logTimeMs(), key, BrokerClaim.actionOf(key), ""),
+                        List.of());
             }
         }
     }

@@ -114,7 +114,10 @@ final class LastWord {
                 List<Identity> revoked = oms.revocations();
                 NodeClient node = cluster.node(leader.get().name());
                 return Optional.of(new Heard(
-                        Positions.of(node.status(PATIENCE)), revoked, inFull ? claims(oms) : List.of(), inFull ? refusals(group, oms, node) : List.of()));
+                        Positions.of(node.status(PATIENCE)),
+                        revoked,
+                        inFull ? claims(oms) : List.of(),
+                        inFull ? refusals(group, oms, node) : List.of()));
             }
         } catch (KestrelException ignored) {
             // It has stopped or lost the lead.

@@ -57,7 +57,9 @@ final class LostChanges {
         } else if (change.event() instanceof Change.Operated operated && change.number() != 0) {
             Optional<Identity> claim = BrokerClaim.keyIn(operated.action());
             claim.ifPresent(claims::add);
-            if (lines.size() < MOST_NAMED || claim.isPresent() || operated.action().startsWith("revoke")) {
+            if (lines.size() < MOST_NAMED
+                    || claim.isPresent()
+                    || operated.action().startsWith("revoke")) {
                 lines.add(stream + ": ID " + id + describe(change.timeMs(), operated.by(), operated.action()));
             } else {
                 unnamed++;

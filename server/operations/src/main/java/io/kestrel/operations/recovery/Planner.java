@@ -224,7 +224,8 @@ public final class Planner {
     }
 
     /** The folders that told an unfinished restore of its keys can no longer be run. */
-    private List<Identity> withUnfinished(Function<Plan, List<Identity>> keysOf, List<Identity> known) throws IOException {
+    private List<Identity> withUnfinished(Function<Plan, List<Identity>> keysOf, List<Identity> known)
+            throws IOException {
         return Stream.concat(unfinishedPlans().stream().map(keysOf).flatMap(List::stream), known.stream())
                 .distinct()
                 .toList();

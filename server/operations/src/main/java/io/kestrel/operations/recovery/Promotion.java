@@ -122,7 +122,17 @@ public final class Promotion {
             List<Plan.Tail> tails = config.publishedStreams().stream()
                     .map(stream -> new Plan.Tail(stream, next))
                     .toList();
-            new Plan(config.id(), timeMs, generation, true, tails, cut.revoked(), timeMs, List.of(), List.of(), List.of())
+            new Plan(
+                            config.id(),
+                            timeMs,
+                            generation,
+                            true,
+                            tails,
+                            cut.revoked(),
+                            timeMs,
+                            List.of(),
+                            List.of(),
+                            List.of())
                     .write(folder.resolve("plan"));
             writeReport(cut, folder, next);
             locked.syncFolder();
