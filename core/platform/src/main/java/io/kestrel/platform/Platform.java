@@ -28,6 +28,11 @@ public interface Platform {
     /** A new lane for blocking work, independent of the others. It may have to give way to threads that orders wait for. */
     Worker worker(String name);
 
+    /** For how long the job has run that has held up one of the {@linkplain #worker workers} the longest, or 0. */
+    default long longestJobNs() {
+        return 0;
+    }
+
     /** A new thread for brief jobs that orders wait for. */
     default Agent agent(String name) {
         return worker(name)::call;

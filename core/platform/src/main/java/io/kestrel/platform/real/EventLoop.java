@@ -301,6 +301,15 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     }
 
     @Override
+    public long longestJobNs() {
+        long longestNs = 0;
+        for (int i = 0; i < lanes.size(); i++) {
+            longestNs = Math.max(longestNs, lanes.get(i).jobNs());
+        }
+        return longestNs;
+    }
+
+    @Override
     public Agent agent(String name) {
         AgentLane agent = new AgentLane(thread.getName() + "-" + name, this, lock, network.unwritten);
         agents.add(agent);

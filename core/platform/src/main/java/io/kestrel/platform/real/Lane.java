@@ -11,11 +11,14 @@ import java.util.function.Consumer;
 /** A {@link Worker} on a thread of its own. */
 final class Lane implements Worker {
     private static final long FINISH_SECONDS = 10;
+    private static final long IDLE = Long.MIN_VALUE;
 
     private final EventLoop loop;
     private final ExecutorService thread;
     private boolean failed;
     private boolean abandoned;
+    /** When the job in progress began. */
+    private volatile long startNs = IDLE;
 
     Lane(String name, EventLoop loop, Urgency urgency) {
         this.loop = loop;
@@ -38,14 +41,22 @@ final class Lane implements Worker {
             if (failed) {
                 return;
             }
+            startNs = System.nanoTime();
             try {
                 T result = job.call();
+                startNs = IDLE;
                 loop.execute(() -> done.accept(result));
             } catch (Throwable failure) {
                 failed = true;
                 loop.execute(() -> loop.fail(failure));
             }
         });
+    }
+
+    /** For how long the job in progress has run, unless it is expected to block. */
+    long jobNs() {
+        long sinceNs = startNs;
+        return sinceNs == IDLE || abandoned ? 0 : System.nanoTime() - sinceNs;
     }
 
     void abandonAtClose() {

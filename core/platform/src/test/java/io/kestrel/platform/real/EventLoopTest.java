@@ -52,6 +52,22 @@ class EventLoopTest {
     }
 
     @Test
+    void aJobThatHangsShowsUntilItEnds() {
+        CompletableFuture<Boolean> begun = new CompletableFuture<>();
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        CompletableFuture<Long> afterwardsNs = new CompletableFuture<>();
+        loop.execute(() -> loop.worker("disk")
+                .call(() -> begun.complete(true) && released.join(), ended -> afterwardsNs.complete(loop.longestJobNs())));
+        begun.join();
+
+        long duringNs = loop.call(loop::longestJobNs);
+        released.complete(true);
+
+        assertThat(duringNs).isPositive();
+        assertThat(afterwardsNs.join()).isZero();
+    }
+
+    @Test
     void aDozingLoopTicksSeldomUntilItIsRoused() {
         List<Long> turnsNs = new CopyOnWriteArrayList<>();
         loop.execute(() -> loop.add(nowNs -> !turnsNs.add(nowNs)));

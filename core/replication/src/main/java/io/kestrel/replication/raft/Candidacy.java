@@ -30,6 +30,8 @@ final class Candidacy {
     private final Applier applier;
     private final Installer installer;
 
+    private final Vigil workers;
+    private long nextLookNs;
     private String gaveWay = "";
     private long gaveWayNs;
     private boolean gaveWayAsUnfit;
@@ -43,6 +45,24 @@ final class Candidacy {
         this.applier = applier;
         this.stamina = new Stamina(platform, applier.cost);
         this.installer = installer;
+        this.workers = new Vigil(platform, settings);
+        this.nextLookNs = platform.nanoTime();
+    }
+
+    void poll(long nowNs) {
+        stamina.poll(nowNs);
+        if (nowNs - nextLookNs >= 0) {
+            nextLookNs = nowNs + settings.heartbeatNs();
+            workers.onLook(nowNs, platform.longestJobNs());
+        }
+    }
+
+    /**
+     * Whether the log's sync or any worker's job has not returned. Only the first bars a node from leading. Without a
+     * worker it can serve for a while, which is better than no leader if every member is in that state.
+     */
+    boolean isDiskStuck(long nowNs) {
+        return workers.isOverdue() || history.isDiskStuck(nowNs);
     }
 
     boolean canStand(long nowNs) {
@@ -91,6 +111,7 @@ final class Candidacy {
         long timeoutNs = settings.electionTimeoutNs();
         return Math.min(applier.backlogNs() / 2, 2 * timeoutNs)
                 + (diskPressure == Pressure.NONE ? 0 : timeoutNs)
+                + (workers.isOverdue() ? 2 * timeoutNs : 0)
                 + (stamina.share.isStarved() ? timeoutNs / 2 : 0);
     }
 
@@ -103,7 +124,8 @@ final class Candidacy {
                 !history.membership.isBinding() && !installer.isBusy(),
                 stamina.share.percent(),
                 stamina.applyingPercent(),
-                hasLatelyFailed() ? 0 : settings.zoneRankOf(settings.name()));
+                hasLatelyFailed() ? 0 : settings.zoneRankOf(settings.name()),
+                isDiskStuck(platform.nanoTime()));
     }
 
     /** What made it unfit may show only while it leads, so its zone does not bring the lead back soon. */

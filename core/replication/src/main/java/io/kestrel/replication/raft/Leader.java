@@ -402,7 +402,7 @@ final class Leader implements Role {
         Stream<Progress> healthy = Stream.concat(
                         followers.stream(), Stream.ofNullable(invitation).map(Invitation::progress))
                 .filter(follower ->
-                        succession.isHealthy(follower) && follower.fitness.syncNs() < settings.stuckDiskNs());
+                        succession.isHealthy(follower) && !follower.fitness.diskStuck() && follower.fitness.syncNs() < settings.stuckDiskNs());
         return Stream.concat(Stream.of(settings.name()), healthy.map(follower -> follower.name))
                 .toList();
     }

@@ -177,9 +177,10 @@ public sealed interface PeerMessage {
             @Since(4) boolean unbound,
             @Since(5) int processorPercent,
             @Since(5) int applyingPercent,
-            @Since(5) int zoneRank)
+            @Since(5) int zoneRank,
+            @Since(6) boolean diskStuck)
             implements PeerMessage {
-        static final Fitness UNKNOWN = new Fitness(-1, 0, 0, Pressure.NONE, false, 0, 0, 0);
+        static final Fitness UNKNOWN = new Fitness(-1, 0, 0, Pressure.NONE, false, 0, 0, 0, false);
     }
 
     /**

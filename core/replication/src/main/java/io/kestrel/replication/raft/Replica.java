@@ -118,7 +118,7 @@ public final class Replica implements Leadership {
         peers.follow(roles.isForced() && !(roles.current() instanceof Leader));
         peers.poll(nowNs);
         clock.poll(nowNs);
-        candidacy.stamina.poll(nowNs);
+        candidacy.poll(nowNs);
         if (roles.current() instanceof Leader leader) {
             leader.commit(nowNs);
             machine.onCommit(history.commitIndex(), nowNs);
@@ -272,7 +272,7 @@ public final class Replica implements Leadership {
 
     @Override
     public boolean isFollowing() {
-        return roles.current() instanceof Follower && hasLeader() && !isRecovering() && !applier.isFarBehind();
+        return roles.current() instanceof Follower && hasLeader() && !isRecovering() && !applier.isFarBehind() && !candidacy.isDiskStuck(lastCycleNs);
     }
 
     /** Gives a spare machine this node's snapshot and its whole log, committed or not. It blocks the loop. */

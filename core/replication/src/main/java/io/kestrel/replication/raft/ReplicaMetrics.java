@@ -34,7 +34,7 @@ final class ReplicaMetrics {
         out.add(Metric.QUEUE_BYTES, "log_since_snapshot", replica.history.log.bytesAfter(snapshotIndex));
         out.add(Metric.SYNC_SECONDS, replica.history.store.syncTimes);
         out.add(Metric.SYNC_AGE_SECONDS, replica.history.store.syncAgeNs(replica.platform.nanoTime()));
-        out.add(Metric.ALARM, "disk_stuck", replica.history.isDiskStuck(replica.platform.nanoTime()));
+        out.add(Metric.ALARM, "disk_stuck", replica.candidacy.isDiskStuck(replica.platform.nanoTime()));
         out.add(Metric.ALARM, "log_full", replica.isLogFull());
         out.add(Metric.ALARM, "divergence", replica.agreement.isDisputed());
         out.add(Metric.ALARM, "two_histories", replica.roles.isForked());

@@ -38,7 +38,7 @@ record StatusReport(Replica replica) {
     }
 
     private String explain(String leader, String trouble) {
-        if (replica.history.isDiskStuck(replica.platform.nanoTime())) {
+        if (replica.candidacy.isDiskStuck(replica.platform.nanoTime())) {
             return "its disk, which is stuck";
         }
         if (replica.roles.isForked()) {

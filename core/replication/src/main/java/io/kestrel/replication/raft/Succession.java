@@ -41,6 +41,10 @@ final class Succession {
     private final long firstIndex;
     private final long timeoutNs;
     private final long electedNs;
+    private final Vigil chase;
+    /** What a follower had applied when {@link #chase} began. */
+    private long chasedIndex;
+
     private @Nullable Progress heir;
     private boolean yielding;
     private long endNs;
@@ -66,6 +70,7 @@ final class Succession {
         this.timeoutNs = settings.electionTimeoutNs();
         this.electedNs = platform.nanoTime();
         this.nextLookNs = electedNs;
+        this.chase = new Vigil(platform, settings);
     }
 
     /** Whether the leader has stopped serving, so that its heir can have the whole log. */
@@ -103,6 +108,7 @@ final class Succession {
         }
         if (!yielding && nowNs - nextLookNs >= 0) {
             nextLookNs = nowNs + settings.heartbeatNs() / 2;
+            compareApplying(nowNs);
             if (heir == null) {
                 compareZones(nowNs);
                 giveWay(nowNs);
@@ -169,7 +175,13 @@ final class Succession {
         Pressure disk = candidacy.ownDiskPressure();
         long syncNs = history.store.usualSyncNs();
         Stamina stamina = candidacy.stamina;
-        if (applier.appliedIndex() < firstIndex) {
+        if (candidacy.isDiskStuck(nowNs)) {
+            giveWayTo(follower -> true, "this node's disk is stuck");
+        } else if (chase.isOverdue()) {
+            giveWayTo(
+                    follower -> follower.fitness.appliedIndex() >= chasedIndex,
+                    "this node applies the log far later than a follower");
+        } else if (applier.appliedIndex() < firstIndex) {
             giveWayTo(this::hasMuchLessToReplay, "this node has much to replay");
         } else if (disk != Pressure.NONE) {
             giveWayTo(follower -> follower.fitness.disk().compareTo(disk) < 0, "this node is short of room");
@@ -191,6 +203,15 @@ final class Succession {
                             && isAbreast(follower)
                             && follower.fitness.syncNs() <= timeoutNs / 2,
                     OUTSIDE_ZONE);
+        }
+    }
+
+    /** Whatever holds this node up, it shows here, and an overload that slows all members does not. */
+    private void compareApplying(long nowNs) {
+        boolean reached = applier.appliedIndex() >= chasedIndex;
+        chase.onLook(nowNs, reached ? 0 : Long.MAX_VALUE);
+        for (int i = 0; reached && i < followers.size(); i++) {
+            chasedIndex = Math.max(chasedIndex, followers.get(i).fitness.appliedIndex());
         }
     }
 
@@ -256,7 +277,12 @@ final class Succession {
         return isHealthy(follower)
                 && peers.link(follower.name) != null
                 && follower.fitness.appliedIndex() >= 0
-                && follower.fitness.disk().compareTo(candidacy.ownDiskPressure()) <= 0;
+                && !follower.fitness.diskStuck()
+                && (isHeldUp() || follower.fitness.disk().compareTo(candidacy.ownDiskPressure()) <= 0);
+    }
+
+    private boolean isHeldUp() {
+        return chase.isOverdue() || candidacy.isDiskStuck(platform.nanoTime());
     }
 
     /** What it holds and has not applied, by its own measure, and then what it has yet to receive. */

@@ -29,7 +29,7 @@ final class SimAgent implements Agent {
     SimAgent(World world, SimProcess process) {
         this.world = world;
         this.process = process;
-        this.worker = new SimWorker(world, process, this::onFinished);
+        this.worker = new SimWorker(world, process, "log", this::onFinished);
     }
 
     @Override

@@ -64,14 +64,18 @@ final class SimComputeWorker implements ComputeWorker {
     /** A slow processor hands everything over, as a real one would. */
     @Override
     public long handOffNs() {
-        return process.host().stepNs() > 0 || process.random().nextDouble() < handOffChance ? 0 : Long.MAX_VALUE;
+        return hangs() || process.host().stepNs() > 0 || process.random().nextDouble() < handOffChance ? 0 : Long.MAX_VALUE;
+    }
+
+    private boolean hangs() {
+        return process.host().disk().hangs("apply");
     }
 
     private void step() {
         if (!process.isAlive()) {
             return;
         }
-        if (process.isPaused()) {
+        if (process.isPaused() || hangs()) {
             world.after(DutyCycle.TICK_NS, this::step);
             return;
         }

@@ -4,7 +4,9 @@ import io.kestrel.platform.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A host's storage, and the ways in which it can go wrong. */
 public final class SimDisk {
@@ -29,6 +31,7 @@ public final class SimDisk {
     private long longestLatencyNs = World.MILLIS;
     private boolean slow;
     private boolean stuck;
+    private final Set<String> hungLanes = new HashSet<>();
     private boolean full;
     private boolean nearlyFull;
     private boolean nextSyncFails;
@@ -55,6 +58,16 @@ public final class SimDisk {
     public void setStuck(boolean stuck) {
         host.note(stuck ? "has a stuck disk" : "has its disk move again");
         this.stuck = stuck;
+    }
+
+    /** While a lane hangs, the worker of that name finishes nothing, and the others go on. */
+    public void setHung(String lane, boolean hung) {
+        host.note(hung ? "has its " + lane + " lane hang" : "has its " + lane + " lane move again");
+        if (hung) {
+            hungLanes.add(lane);
+        } else {
+            hungLanes.remove(lane);
+        }
     }
 
     /** While a disk is full, no file can grow. */
@@ -132,6 +145,10 @@ public final class SimDisk {
 
     boolean isStuck() {
         return stuck;
+    }
+
+    boolean hangs(String lane) {
+        return hungLanes.contains(lane);
     }
 
     void losePower() {

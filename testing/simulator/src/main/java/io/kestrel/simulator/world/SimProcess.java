@@ -35,6 +35,7 @@ final class SimProcess implements Platform, Network {
     private final RandomGenerator random;
     private final List<DutyCycle> cycles = new ArrayList<>();
     private final List<SimAgent> agents = new ArrayList<>();
+    private final List<SimWorker> workers = new ArrayList<>();
     private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
     private final Set<SimLink> links = new LinkedHashSet<>();
     private final List<SimLink> unflushed = new ArrayList<>();
@@ -91,7 +92,18 @@ final class SimProcess implements Platform, Network {
 
     @Override
     public Worker worker(String name) {
-        return new SimWorker(world, this, this::post);
+        SimWorker worker = new SimWorker(world, this, name, this::post);
+        workers.add(worker);
+        return worker;
+    }
+
+    @Override
+    public long longestJobNs() {
+        long longestNs = 0;
+        for (int i = 0; i < workers.size(); i++) {
+            longestNs = Math.max(longestNs, workers.get(i).jobNs());
+        }
+        return longestNs;
     }
 
     @Override

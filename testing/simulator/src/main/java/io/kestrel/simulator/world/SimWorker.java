@@ -16,12 +16,15 @@ final class SimWorker implements Worker {
 
     private final World world;
     private final SimProcess process;
+    private final String name;
     private final Consumer<Runnable> handBack;
     private final ArrayDeque<Job> jobs = new ArrayDeque<>();
     private long lastHandoverNs;
+    private long jobStartNs;
 
     /** {@code handBack} gets the callback of each job that has ended. */
-    SimWorker(World world, SimProcess process, Consumer<Runnable> handBack) {
+    SimWorker(World world, SimProcess process, String name, Consumer<Runnable> handBack) {
+        this.name = name;
         this.handBack = handBack;
         this.world = world;
         this.process = process;
@@ -40,7 +43,12 @@ final class SimWorker implements Worker {
         }
     }
 
+    long jobNs() {
+        return jobs.isEmpty() ? 0 : world.nowNs() - jobStartNs;
+    }
+
     private void awaitDisk() {
+        jobStartNs = world.nowNs();
         world.after(process.host().disk().drawLatencyNs(), this::runNext);
     }
 
@@ -48,7 +56,7 @@ final class SimWorker implements Worker {
         if (!process.isAlive()) {
             return;
         }
-        if (process.isPaused() || process.host().disk().isStuck()) {
+        if (process.isPaused() || process.host().disk().isStuck() || process.host().disk().hangs(name)) {
             world.after(DutyCycle.TICK_NS, this::runNext);
             return;
         }
