@@ -53,6 +53,11 @@ public final class MatchingProgram implements Program {
     }
 
     @Override
+    public void onLeadChanged() {
+        silences.onLeadChanged();
+    }
+
+    @Override
     public void lookAtMachine(long nowNs, boolean leading) {
         if (leading) {
             silences.poll((MatchingMachine) node.adapter().machine(), nowNs);

@@ -32,7 +32,7 @@ final class SilenceWatch {
     /** The streams whose publishers have called since the last look. */
     private final Set<String> heard = new HashSet<>();
 
-    private long term;
+    private boolean begun;
     private long lookedNs;
     private boolean mayHaveLoggedSilence;
     private boolean proposing;
@@ -50,12 +50,17 @@ final class SilenceWatch {
         }
     }
 
+    /** A lead can end and resume within a term, and its proposals are then never answered. */
+    void onLeadChanged() {
+        begun = false;
+        proposing = false;
+    }
+
     /** Call it on a leader whose machine is at rest. */
     void poll(MatchingMachine matching, long nowNs) {
-        if (term != replica.term()) {
-            term = replica.term();
+        if (!begun) {
+            begun = true;
             mayHaveLoggedSilence = !matching.watchedGroups().isEmpty();
-            proposing = false;
         } else if (nowNs - lookedNs < LOOK_NS || proposing || !replica.hasRoom()) {
             // One look at a time, so that a log which stalls gathers no silence.
             return;

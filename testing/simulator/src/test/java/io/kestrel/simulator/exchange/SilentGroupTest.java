@@ -3,6 +3,8 @@ package io.kestrel.simulator.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.TraderOptions;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
@@ -45,6 +47,35 @@ class SilentGroupTest {
         freeze("matching-1", 20);
         assertThat(results()).isZero();
         assertThat(floor.orders(TradingFloor.FIRST_ACCOUNT)).hasSize(3);
+    }
+
+    @Test
+    void theyAlsoGoAfterAHandoverFailedWithALookInTheLog() {
+        SimReplica leader = floor.exchange.awaitLeader(floor.exchange.group("matching-1"));
+        List<SimReplica> followers = floor.exchange.group("matching-1").others(leader);
+        NodeStatus before = leader.status().orElseThrow();
+        hosts("oms-1").forEach(SimHost::pause);
+        world.runFor(3 * World.SECONDS);
+        floor.await("a look is logged", () -> hasUncommitted(leader));
+
+        // The disks hold the look up until the leader has yielded, and its heir never stands.
+        followers.forEach(follower -> follower.host().disk().setStuck(true));
+        world.runFor(World.SECONDS);
+        var unused = floor.exchange
+                .operator()
+                .control(leader, call -> new NodeMessage.TransferLeadership(call, followers.get(0).name()));
+        floor.await("it yields", () -> !leader.hasRole("leader"));
+        followers.get(0).host().crash();
+        followers.get(1).host().disk().setStuck(false);
+        world.runFor(16 * World.SECONDS);
+
+        assertThat(leader.status().orElseThrow().term()).isEqualTo(before.term());
+        assertThat(results()).isEqualTo(3);
+    }
+
+    private static boolean hasUncommitted(SimReplica replica) {
+        NodeStatus status = replica.status().orElseThrow();
+        return status.lastIndex() > status.commitIndex();
     }
 
     private void freeze(String group, int seconds) {
