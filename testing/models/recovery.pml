@@ -24,6 +24,7 @@ typedef Node {
 #ifdef ROLLS
     unsigned proven : 6;    /* the changes of members that greetings have shown to be committed */
     unsigned reign : 3;     /* the last leadership in its log */
+    unsigned released : 3;  /* the last term in which a leader admitted it or replaced its entries */
 #endif
     unsigned owned : 5;     /* every campaign that it ever ran */
     unsigned promised : 5;  /* all-member campaigns that know this incarnation */
@@ -136,6 +137,9 @@ inline stepDown() {
 }
 
 inline admit(n) {
+#ifdef ROLLS
+    node[n].released = (node[n].admitted -> node[n].released : node[n].term);
+#endif
     node[n].admitted = 1;
     node[n].forgot = 0;
     node[n].before = 0
@@ -285,6 +289,7 @@ inline store(k, e) {
                 !contains(me.tip, j) || contains(e, j);
         assert(currentMemberKeepsIt)
     }
+    me.released = (contains(me.tip, e) || me.tip == 0 || contains(e, me.tip) -> me.released : me.term);
     me.reign = (contains(me.tip, e) -> me.reign : entry[e].campaign);
 #endif
     me.tip = (contains(me.tip, e) -> me.tip : e);
@@ -353,6 +358,7 @@ inline rollBack() {
 #ifdef ROLLS
     me.proven = 0;
     me.reign = 0;
+    me.released = 0;
     grownBy = grown;
 #endif
     checkCommitted()
@@ -373,9 +379,9 @@ inline winAlone() {
     win(me.runs)
 }
 
-/* An admission is void if the node lacks a proven change, and its last leader was none of those before that change. */
-#define ledBefore(k, e) (contains(campaign[k].tip, e) && entry[e].campaign == me.reign)
-#define isVouchedFor(k) (me.reign == 0 || ledBefore(k, 1) || ledBefore(k, 2) || ledBefore(k, 3) || ledBefore(k, 4) || ledBefore(k, 5))
+/* An admission is void if the node lacks a proven change, and neither its last leader nor any since its release is known. */
+#define ledBefore(k, e) (contains(campaign[k].tip, e) && (entry[e].campaign == me.reign || (contains(me.tip, e) && entry[e].term >= me.released)))
+#define isVouchedFor(k) (me.reign == 0 || me.released == 0 || ledBefore(k, 1) || ledBefore(k, 2) || ledBefore(k, 3) || ledBefore(k, 4) || ledBefore(k, 5))
 inline greet(k) {
     printf("node %d is greeted by campaign %d\n", _pid, k);
     me.proven = me.proven | provenBy(campaign[k].tip);

@@ -18,6 +18,9 @@ public record Lineage(long origin, long count, List<Mark> changes, List<Mark> re
     /** A node of an earlier release drops a lineage from its snapshots and its rolls, so no change counts before. */
     public static final int SINCE_RULES = 5;
 
+    /** A member that is away for more elections than this, and a change of members, may be doubted. */
+    public static final int REIGNS_KEPT = 1_024;
+
     private static final int MARKS_KEPT = 32;
 
     /** Names one entry, and so all before it. A term and an index would not, since an old roll can elect in any term. */
@@ -34,12 +37,12 @@ public record Lineage(long origin, long count, List<Mark> changes, List<Mark> re
     }
 
     public Lineage withReign(Mark reign) {
-        return new Lineage(origin, count, changes, append(reigns, reign));
+        return new Lineage(origin, count, changes, append(reigns, reign, REIGNS_KEPT));
     }
 
     /** A change that an election makes has the mark of its reign. */
     public Lineage withChange(Mark change) {
-        return new Lineage(origin, count + 1, append(changes, change), reigns);
+        return new Lineage(origin, count + 1, append(changes, change, MARKS_KEPT), reigns);
     }
 
     /** What this proves even if it is not committed, since a sitting leader makes a change only once the last one is. */
@@ -71,6 +74,17 @@ public record Lineage(long origin, long count, List<Mark> changes, List<Mark> re
         return earlier.reigns.isEmpty() || reigns.contains(last(earlier.reigns));
     }
 
+    /** Whether any of that lineage's leaders from a term on is among these. */
+    public boolean knowsLeaderFrom(long term, Lineage earlier) {
+        return earlier.reigns.stream().anyMatch(reign -> reign.term >= term && reigns.contains(reign));
+    }
+
+    /** Enough for another group, which keeps it in its state and judges no lagging member by it. */
+    public Lineage brief() {
+        return new Lineage(
+                origin, count, changes, reigns.subList(Math.max(0, reigns.size() - MARKS_KEPT), reigns.size()));
+    }
+
     /** Whether it surely does not: that leader is of this era, and too recent to have been forgotten here. */
     public boolean disowns(Lineage earlier) {
         return !continues(earlier)
@@ -97,8 +111,8 @@ public record Lineage(long origin, long count, List<Mark> changes, List<Mark> re
         return marks.get(marks.size() - 1);
     }
 
-    private static List<Mark> append(List<Mark> marks, Mark next) {
-        return Stream.concat(marks.stream().skip(marks.size() < MARKS_KEPT ? 0 : 1), Stream.of(next))
+    private static List<Mark> append(List<Mark> marks, Mark next, int kept) {
+        return Stream.concat(marks.stream().skip(marks.size() < kept ? 0 : 1), Stream.of(next))
                 .toList();
     }
 }

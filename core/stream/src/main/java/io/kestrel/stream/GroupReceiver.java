@@ -34,7 +34,7 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
         epoch = newEpoch;
         session = newSession;
         fenced = false;
-        shown = newSession.lineage();
+        shown = newSession.lineage().brief();
         link.send(new NodeMessage.Fence(stream, ++attempt, epoch, shown));
     }
 

@@ -29,6 +29,9 @@ public final class Simulation {
     /** Beyond this, orders expire, accounts are watched, and trades are busted, mostly across two groups. */
     static final long LAST_UNWATCHED_SEED = 1_000_000;
 
+    /** Beyond this, single lanes hang. */
+    static final long LAST_WHOLE_FAULTS_SEED = 50_000_000;
+
     private static final int MOST_UNANSWERED = 200;
 
     /**
@@ -93,7 +96,7 @@ public final class Simulation {
             world.pick(List.of(LoneFault.values()))
                     .play(exchange, world.pick(exchange.groups()).name(), world.pick(List.of(LoneFault.Way.values())));
         }
-        Nemesis nemesis = new Nemesis(exchange);
+        Nemesis nemesis = new Nemesis(exchange, seed > LAST_WHOLE_FAULTS_SEED);
         nemesis.start();
         if (watchers.isPresent()) {
             exchange.traders().beginExpiries();

@@ -426,8 +426,9 @@ class MembersTest {
         handOver(founder, founder, e, f);
     }
 
-    @Test
-    void butAFounderThatRebootsBeforeItHasGrownLeadsOnceANewNodeRuns() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butAFounderThatRebootsBeforeItHasGrownLeadsOnceANewNodeRuns(boolean invited) {
         Machine founder = site.new Machine("d1", file("d1")).format().start();
         site.await("the founder leads", founder::leads);
         founder.file = file("d1", "e1", "f1");
@@ -435,10 +436,10 @@ class MembersTest {
         invite(founder, e);
         site.await("e follows", () -> e.follows(founder));
         Stream.of(founder, e).forEach(machine -> machine.host.cutPower());
-        assertNoneIsElected(founder.start(), e.start());
+        assertNoneIsElected(founder.start());
         assertThat(founder.status().waitingFor()).contains("e at e1:1, f at f1:1");
 
-        site.new Machine("f1", founder.file).start();
+        (invited ? e : site.new Machine("f1", founder.file)).start();
 
         site.await("the founder leads", founder::leads);
     }
@@ -460,6 +461,29 @@ class MembersTest {
         all.forEach(Machine::start);
 
         handOver(a, a, b, c);
+    }
+
+    @Test
+    void soDoesOneWhoseJoinersHaveOldDisksAndNeverHeardOfAMember() {
+        handOver(a, a, b, c);
+        a.file = file("a1", "b1", "c1", "d1", "e1");
+        Machine d = join(site, a, "d1");
+        Machine e = join(site, a, "e1");
+        Stream.of(d, e).forEach(machine -> machine.host.cutPower());
+        change(a, a, b, c, d);
+        change(a, a, b, c);
+        a.file = file("a1", "b1", "d1", "e1", "f1");
+        Machine f = join(site, a, "f1");
+        change(a, a, b, f);
+        site.world.runFor(World.SECONDS);
+        c.host.cutPower();
+        List<Machine> all = List.of(a, b, d, e, f);
+        all.forEach(machine -> machine.file = a.file);
+        all.forEach(machine -> machine.host.cutPower());
+
+        all.forEach(Machine::start);
+
+        handOver(a, a, b, f);
     }
 
     enum Loss {

@@ -5,6 +5,7 @@ import static io.kestrel.simulator.MembersTest.swapDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.simulator.Site.Machine;
 import io.kestrel.simulator.world.SimDisk;
@@ -85,12 +86,27 @@ class OldRollTest {
         assertThat(founder.leads()).isFalse();
     }
 
-    /** After many elections the members no longer know who led so long ago, and can only doubt the founder. */
+    
     @ParameterizedTest
     @ValueSource(ints = {0, 40})
     void whoeverItAdmittedDoesNotHelpToElectAMemberThatLags(int earlierElections) {
         restart(earlierElections);
+        requireNoHelpFromTheFounder(grow());
+    }
+
+    /** The members then no longer know who led so long ago, and can only doubt the founder. */
+    @Test
+    void norDoesItAfterMoreElectionsThanAreRemembered() {
         List<Machine> members = grow();
+        for (int i = 0; i < Lineage.REIGNS_KEPT / 2 + 4; i++) {
+            handOver(founder, members.get(0));
+            handOver(members.get(0), founder);
+        }
+        snapshot(members.get(1));
+        requireNoHelpFromTheFounder(members);
+    }
+
+    private void requireNoHelpFromTheFounder(List<Machine> members) {
         Machine lagging = members.get(1);
         lagging.host.crash();
         assertThat(founder.control(call -> new NodeMessage.HoldInput(call, 0))).isCompleted();
@@ -116,6 +132,66 @@ class OldRollTest {
         lagging.start();
 
         site.await("it follows", () -> lagging.follows(b) || lagging.follows(d));
+    }
+
+    @Test
+    void soDoesOneThatAlsoMissedManyElections() {
+        List<Machine> members = grow();
+        Machine lagging = members.get(1);
+        lagging.host.crash();
+        founder.file = file("a1", "b1", "c1", "d1", "e1");
+        Machine d = join(site, founder, "d1");
+        Machine e = join(site, founder, "e1");
+        for (int i = 0; i < 20; i++) {
+            handOver(founder, d);
+            handOver(d, founder);
+        }
+        for (Machine member : List.of(d, e)) {
+            snapshot(member);
+            member.host.crash();
+        }
+        Stream.of(founder, members.get(0)).forEach(machine -> machine.host.crash());
+
+        Stream.of(d, e, lagging).forEach(Machine::start);
+
+        site.await("it follows", () -> lagging.follows(d) || lagging.follows(e));
+    }
+
+    @Test
+    void soDoesOneWhoseOwnReignWasLost() {
+        List<Machine> members = grow();
+        Machine b = members.get(0);
+        Machine lagging = members.get(1);
+        site.world.trace().onEvent((host, event) -> {
+            if (host.equals("c1") && event.startsWith("elected")) {
+                site.world.network().cut(List.of(lagging.host), List.of(founder.host, b.host));
+                site.world.network().cut(List.of(founder.host, b.host), List.of(lagging.host));
+            }
+        });
+        var unused = founder.control(call -> new NodeMessage.TransferLeadership(call, "c"));
+        site.await("it is elected", () -> lagging.status().leader().equals("c"));
+        
+        long lostTerm = lagging.status().term();
+        site.await("another leads", () -> founder.leads() || b.leads());
+        lagging.host.crash();
+        site.world.network().mendAll();
+        Machine leader = founder.leads() ? founder : b;
+        assertThat(leader.status().term()).isGreaterThan(lostTerm);
+        leader.file = file("a1", "b1", "c1", "d1", "e1");
+        Machine d = join(site, leader, "d1");
+        Machine e = join(site, leader, "e1");
+        Stream.of(founder, b).forEach(machine -> machine.host.crash());
+
+        lagging.start();
+
+        site.await("it follows", () -> lagging.follows(d) || lagging.follows(e));
+    }
+
+    private void handOver(Machine from, Machine to) {
+        assertThat(from.control(call -> new NodeMessage.TransferLeadership(call, to.member.name())))
+                .isCompleted();
+        site.await(to.host + " leads", to::leads);
+        site.world.runFor(15 * World.MILLIS);
     }
 
     @Test

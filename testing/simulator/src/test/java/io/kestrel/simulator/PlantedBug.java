@@ -203,11 +203,11 @@ enum PlantedBug {
             "replication/raft/Roles",
             "proofs.doubtAdmission() &&",
             "false &&",
-            () -> new OldRollTest().whoeverItAdmittedDoesNotHelpToElectAMemberThatLags(40)),
+            () -> new OldRollTest().norDoesItAfterMoreElectionsThanAreRemembered()),
     LAGGING_MEMBER_LOSES_ITS_VOTE(
-            "protocol/Lineage",
-            "|| reigns.contains(last(earlier.reigns))",
-            "",
+            "replication/raft/CommittedChanges",
+            "!proof.continues(own) && !proof.knowsLeaderFrom(term, own)",
+            "true",
             () -> new OldRollTest().aMemberThatMerelyMissedTwoChangesKeepsItsVote()),
     FENCE_OF_AN_OLD_ROLL_IS_TAKEN(
             "stream/Senders",

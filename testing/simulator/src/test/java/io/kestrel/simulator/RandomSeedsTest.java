@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomSeedsTest {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -47,6 +49,19 @@ class RandomSeedsTest {
                         .filter(RandomSeedsTest::hasALateRequest)
                         .limit(3))
                 .hasSize(3);
+    }
+
+    @Test
+    void soDoSeedsWithPartialFaults() {
+        SeedRange batch = new SeedRange(Simulation.LAST_WHOLE_FAULTS_SEED + 1, SEEDS / 16, 5).run(CORES, verdict -> {});
+        assertThat(batch.failures()).map(SeedRange::describe).isEmpty();
+    }
+
+    /** In one an intact member gave up its vote, and in the other an empty member waited for two that ran. */
+    @ParameterizedTest
+    @ValueSource(longs = {47_005_482, 47_009_316})
+    void soDoSeedsThatOnceLeftAGroupWithoutALeader(long seed) {
+        assertThat(Simulation.run(seed).failure()).isEmpty();
     }
 
     private static boolean hasALateRequest(long nth) {

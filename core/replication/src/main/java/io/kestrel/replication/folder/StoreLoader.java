@@ -27,7 +27,7 @@ public final class StoreLoader {
         }
         Ballot ballot = new Ballot(settings.nodeStamp(), 1, 0, "", false);
         ballot.create(disk);
-        new Witness(pad).write(ballot, 0, 0);
+        new Witness(pad).write(ballot, 0, 0, 0);
     }
 
     /** Refuses another node's folder before anything in it is touched. */

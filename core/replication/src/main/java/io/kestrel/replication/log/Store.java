@@ -27,6 +27,7 @@ public final class Store {
     private Ballot syncedBallot;
     private boolean admitted;
     private boolean admitting;
+    private long releasedInTerm;
     private long syncedIndex;
     private long syncedSerial;
 
@@ -48,6 +49,8 @@ public final class Store {
         this.ballot = ballot;
         this.syncedBallot = ballot;
         this.admitted = admitted;
+        Witness.Promise promise = witness.read();
+        this.releasedInTerm = promise == null ? 0 : promise.releasedInTerm();
         this.syncedIndex = log.lastIndex();
         testify();
     }
@@ -67,6 +70,14 @@ public final class Store {
     /** Whether this node has provably forgotten nothing, so that its votes and acknowledgements count. */
     public boolean isAdmitted() {
         return admitted;
+    }
+
+    /**
+     * The last term in which a leader's word released this node from a promise, by admitting it or by replacing entries.
+     * It is 0 if the node has kept every promise since it was formatted.
+     */
+    public long releasedInTerm() {
+        return releasedInTerm;
     }
 
     public long syncedIndex() {
@@ -105,6 +116,7 @@ public final class Store {
     /** Admits the node once it has durably given away its vote in this term, which it may have cast and forgotten. */
     public void admit(String leader) {
         change(term(), votedFor().isEmpty() ? leader : votedFor(), false);
+        releasedInTerm = term();
         admitting = true;
         whenSynced(() -> {
             admitted |= admitting;
@@ -134,6 +146,7 @@ public final class Store {
     }
 
     public void cutAfter(long index) {
+        releasedInTerm = term();
         log.cutAfter(index);
         syncedIndex = Math.min(syncedIndex, index);
         syncing.forEach(batch -> batch.lastIndex = Math.min(batch.lastIndex, index));
@@ -142,6 +155,7 @@ public final class Store {
 
     /** Goes on after a snapshot that is already on disk. */
     public void restartAfter(long index, long term) {
+        releasedInTerm = term();
         log.restartAfter(index, term);
         syncedIndex = index;
         syncing.forEach(batch -> batch.lastIndex = index);
@@ -207,7 +221,7 @@ public final class Store {
 
     private void testify() {
         if (admitted) {
-            witness.write(syncedBallot, syncedIndex, log.termAt(syncedIndex));
+            witness.write(syncedBallot, syncedIndex, log.termAt(syncedIndex), releasedInTerm);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.replication.log;
 
 import io.kestrel.platform.Scratchpad;
 import io.kestrel.protocol.Checksum;
+import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Writer;
 import java.nio.charset.StandardCharsets;
 import org.agrona.DirectBuffer;
@@ -13,8 +14,16 @@ import org.jspecify.annotations.Nullable;
  * all of it has forgotten nothing, so the node may vote at once after a mere process crash.
  */
 public final class Witness {
-    /** The vote is a checksum of the name, to keep the record small. Equal index and term mean equal logs. */
-    public record Promise(long serial, long term, int vote, long lastIndex, long lastTerm) {}
+    /**
+     * The vote is a checksum of the name, to keep the record small. Equal index and term mean equal logs.
+     *
+     * @param keptBeforeTerm one more than {@link Store#releasedInTerm}, or 0 from an earlier release
+     */
+    public record Promise(long serial, long term, int vote, long lastIndex, long lastTerm, @Since(6) long keptBeforeTerm) {
+        long releasedInTerm() {
+            return keptBeforeTerm == 0 ? lastTerm : keptBeforeTerm - 1;
+        }
+    }
 
     private static final Envelope<Promise> ENVELOPE = new Envelope<>(Promise.class);
     private static final int SLOT_BYTES = Scratchpad.CAPACITY / 2;
@@ -41,12 +50,12 @@ public final class Witness {
     }
 
     /** A kill in mid-write leaves the other slot, and nothing newer than that has been acknowledged. */
-    public synchronized void write(Ballot ballot, long lastIndex, long lastTerm) {
+    public synchronized void write(Ballot ballot, long lastIndex, long lastTerm, long releasedInTerm) {
         if (serial >= 0) {
             serial++;
             pad.write(
                     (int) (serial & 1) * SLOT_BYTES,
-                    ENVELOPE.seal(new Promise(serial, ballot.term(), voteOf(ballot), lastIndex, lastTerm), scratch));
+                    ENVELOPE.seal(new Promise(serial, ballot.term(), voteOf(ballot), lastIndex, lastTerm, releasedInTerm + 1), scratch));
         }
     }
 

@@ -152,7 +152,7 @@ final class Candidate implements Role {
             return "its group's log has " + rival.name() + " at " + rival.address()
                     + ". If this host was replaced, stop this node for good; if it is the replacement, run kestrel members";
         }
-        List<String> absent = awaited().stream()
+        List<String> absent = roles.absentees.silent().stream()
                 .map(member -> member.name() + " at " + member.address())
                 .toList();
         if (!absent.isEmpty()) {

@@ -59,10 +59,17 @@ final class CommittedChanges {
         return ruleOut(history.membership.lineage(), history.term());
     }
 
-    /** Whether this node may have been admitted by a leader that was none, and so have forgotten what it promised. */
+    /**
+     * Whether this node may have been admitted, or had its entries replaced, by a leader that was none, and so have
+     * forgotten what it promised. A later leader whom nobody remembers has only added to its log.
+     */
     boolean doubtAdmission() {
-        return ruleOutThisNode()
-                && againstThisNode(history.term()).anyMatch(proof -> !proof.continues(history.membership.lineage()));
+        long term = history.store.releasedInTerm();
+        Lineage own = history.membership.lineage();
+        return term > 0
+                && ruleOutThisNode()
+                && againstThisNode(history.term())
+                        .anyMatch(proof -> !proof.continues(own) && !proof.knowsLeaderFrom(term, own));
     }
 
     /** Whether this node has committed entries that it would lose to any leader of this term. */

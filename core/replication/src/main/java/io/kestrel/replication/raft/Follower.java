@@ -155,8 +155,6 @@ final class Follower implements Role {
             }
             if (candidacy.shouldStand(nowNs)) {
                 roles.campaign();
-            } else if (log.lastIndex() == 0 && candidacy.isUnprepared()) {
-                roles.absentees.showEmptyLog(peers, nowNs);
             }
         }
     }

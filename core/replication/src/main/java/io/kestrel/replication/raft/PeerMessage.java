@@ -58,6 +58,7 @@ public sealed interface PeerMessage {
      * The answer to {@link AskVote}.
      *
      * @param rival where the voter's log has the candidate's name, if that is elsewhere and the candidate's log is worse
+     * @param logEnd where the voter's log ends; empty from an earlier release
      */
     @Tag(3)
     record Vote(
@@ -66,7 +67,14 @@ public sealed interface PeerMessage {
             long campaign,
             boolean granted,
             Standing voter,
-            @Since(4) List<Member> rival) implements PeerMessage {}
+            @Since(4) List<Member> rival,
+            @Since(6) List<LogEnd> logEnd) implements PeerMessage {}
+
+    record LogEnd(long term, long index) {
+        boolean isBeyond(long otherTerm, long otherIndex) {
+            return term != otherTerm ? term > otherTerm : index > otherIndex;
+        }
+    }
 
     /**
      * Entries, or a heartbeat if there are none.

@@ -87,7 +87,8 @@ public final class Replica implements Leadership {
         installer = new Installer(platform, history, peers, applier, compactor);
         clock = new GroupClock(platform, settings, history, peers, applier);
         candidacy = new Candidacy(platform, settings, history, applier, installer);
-        roles = new Roles(platform, settings, history, peers, applier, agreement, clock, installer, candidacy);
+        Absentees absentees = new Absentees(platform, settings, history, key);
+        roles = new Roles(platform, settings, history, peers, applier, agreement, clock, installer, candidacy, absentees);
         handovers = new Handovers(platform, settings, history, peers, candidacy, roles);
         Voter voter = new Voter(platform, settings, history, peers, candidacy, roles);
         inbox = new PeerInbox(platform, settings, history, peers, agreement, clock, turns, installer, voter, roles);

@@ -43,7 +43,8 @@ final class Roles {
             Agreement agreement,
             GroupClock clock,
             Installer installer,
-            Candidacy candidacy) {
+            Candidacy candidacy,
+            Absentees absentees) {
         this.platform = platform;
         this.settings = settings;
         this.history = history;
@@ -54,7 +55,7 @@ final class Roles {
         this.clock = clock;
         this.installer = installer;
         this.candidacy = candidacy;
-        this.absentees = new Absentees(platform, settings, history);
+        this.absentees = absentees;
         follow(electionWaitNs() + candidacy.reluctanceNs());
     }
 
@@ -70,6 +71,7 @@ final class Roles {
 
     /** A role that another gives way to is polled in the same turn. */
     void poll(long nowNs) {
+        absentees.poll(nowNs);
         Role polled;
         do {
             polled = role;

@@ -35,7 +35,7 @@ final class Voter {
 
     /** A log that is {@code ruledOut} by the {@link CommittedChanges} counts as worse than any, however it ends. */
     void onAsk(Member candidate, Link link, PeerMessage.AskVote ask, boolean ruledOut) {
-        if (history.proofs.showFork(ask.term()) || (ruledOut && !ask.pre())) {
+        if (ask.term() == Absentees.ONLY_ASKING || history.proofs.showFork(ask.term()) || (ruledOut && !ask.pre())) {
             reply(link, ask, false, List.of());
             return;
         }
@@ -44,7 +44,7 @@ final class Voter {
         if (ask.pre()) {
             lastPreVote = new Question(candidate, link, ask, ruledOut, platform.nanoTime());
             Optional<Member> rival = history.membership.rivalOf(candidate).filter(member -> logOrder < 0);
-            roles.absentees.onPreVote(candidate, ask);
+            
             reply(
                     link,
                     ask,
@@ -119,6 +119,6 @@ final class Voter {
     private void reply(Link link, PeerMessage.AskVote ask, boolean granted, List<Member> rival) {
         peers.reply(
                 link,
-                new PeerMessage.Vote(store.term(), ask.pre(), ask.campaign(), granted, history.standing(), rival));
+                new PeerMessage.Vote(store.term(), ask.pre(), ask.campaign(), granted, history.standing(), rival, List.of(new PeerMessage.LogEnd(history.log.lastTerm(), history.log.lastIndex()))));
     }
 }

@@ -10,6 +10,7 @@ import io.kestrel.replication.log.ForeignDataException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A snapshot on disk: its head, then the image in chunks. Each has a length and a running checksum; the last is empty. */
@@ -35,8 +36,8 @@ public final class SnapshotFile {
         }
     }
 
-    public static Image headOf(Snapshot snapshot) {
-        return Image.of(HEAD.seal(snapshot));
+    public static DirectBuffer headOf(Snapshot snapshot) {
+        return HEAD.seal(snapshot);
     }
 
     /** Reads a file into the state machine, which keeps its old state if this throws. */
@@ -54,7 +55,7 @@ public final class SnapshotFile {
         Framer framer = new Framer(CHUNK_BYTES);
         try (Disk.File file = disk.create(PARTIAL)) {
             ByteBuffer first = framer.begin();
-            headOf(head).writeTo(first);
+            Image.of(headOf(head)).writeTo(first);
             file.write(0, framer.end(first.position()));
             byte[] chunk;
             do {

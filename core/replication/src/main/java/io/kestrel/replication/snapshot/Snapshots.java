@@ -123,13 +123,15 @@ public final class Snapshots {
         Partial partial = begin();
         pace = new WritePace(platform);
         int chunkBytes = (int) Math.max(8 << 10, Math.min(SnapshotFile.CHUNK_BYTES, settings.snapshotEveryBytes()));
-        SnapshotFile.Framer framer = new SnapshotFile.Framer(chunkBytes);
+        DirectBuffer head = SnapshotFile.headOf(snapshot);
+        // The head is read from one chunk.
+        SnapshotFile.Framer framer = new SnapshotFile.Framer(Math.max(chunkBytes, head.capacity()));
         long startNs = platform.nanoTime();
         platform.log("starting a snapshot at " + index);
         Image image = machine.image();
         readingImage = true;
         copy(
-                SnapshotFile.headOf(snapshot),
+                Image.of(head),
                 framer,
                 partial,
                 () -> copy(image, framer, partial, () -> {

@@ -16,7 +16,8 @@ public final class Nemesis {
     private final List<Runnable> mix = new ArrayList<>();
     private final long meanGapNs;
 
-    public Nemesis(Exchange exchange) {
+    /** {@code partial} adds the faults that strike one thread of a node, and leave the others working. */
+    public Nemesis(Exchange exchange, boolean partial) {
         this.exchange = exchange;
         world = exchange.world();
         meanGapNs = world.spread(20 * World.MILLIS, 500 * World.MILLIS);
@@ -45,6 +46,9 @@ public final class Nemesis {
                 data::failSync,
                 data::forgetASuccessor);
         maybe(operations::handOver, operations::stop, operations::takeSnapshot);
+        if (partial) {
+            mix.add(processes::hangLane);
+        }
         if (changesMembers) {
             mix.addAll(Collections.nCopies(4, operations::changeMembers));
         }

@@ -4,6 +4,7 @@ import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
+import java.util.List;
 
 /** Crashes, power cuts, freezes, clock jumps, and disks that misbehave without losing anything. */
 record ProcessFaults(World world, Targets targets, Episodes episodes) {
@@ -56,6 +57,14 @@ record ProcessFaults(World world, Targets targets, Episodes episodes) {
         SimDisk disk = targets.replica().host().disk();
         disk.setStuck(true);
         episodes.endAfter(world.chance(0.5) ? LONG_STUCK_NS : episodes.drawDurationNs(), () -> disk.setStuck(false));
+    }
+
+    void hangLane() {
+        SimDisk disk = targets.replica().host().disk();
+        String lane = world.pick(List.of("segment-writer", "segment-reader", "snapshots", "log-files", "apply"));
+        disk.setHung(lane, true);
+        episodes.endAfter(
+                world.chance(0.5) ? LONG_STUCK_NS : episodes.drawDurationNs(), () -> disk.setHung(lane, false));
     }
 
     void slowProcessor() {
