@@ -68,8 +68,9 @@ class HungLaneTest {
         sick.host().disk().setHung("segment-reader", true);
         scenario.waitSeconds(3);
 
-        var handover =
-                scenario.exchange.operator().control(leader, call -> new NodeMessage.TransferLeadership(call, sick.name()));
+        var handover = scenario.exchange
+                .operator()
+                .control(leader, call -> new NodeMessage.TransferLeadership(call, sick.name()));
         scenario.waitSeconds(1);
 
         assertThat(handover).isCompletedExceptionally();

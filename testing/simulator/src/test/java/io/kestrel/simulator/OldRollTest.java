@@ -86,7 +86,6 @@ class OldRollTest {
         assertThat(founder.leads()).isFalse();
     }
 
-    
     @ParameterizedTest
     @ValueSource(ints = {0, 40})
     void whoeverItAdmittedDoesNotHelpToElectAMemberThatLags(int earlierElections) {
@@ -170,7 +169,7 @@ class OldRollTest {
         });
         var unused = founder.control(call -> new NodeMessage.TransferLeadership(call, "c"));
         site.await("it is elected", () -> lagging.status().leader().equals("c"));
-        
+
         long lostTerm = lagging.status().term();
         site.await("another leads", () -> founder.leads() || b.leads());
         lagging.host.crash();

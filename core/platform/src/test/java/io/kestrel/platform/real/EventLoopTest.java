@@ -57,7 +57,9 @@ class EventLoopTest {
         CompletableFuture<Boolean> released = new CompletableFuture<>();
         CompletableFuture<Long> afterwardsNs = new CompletableFuture<>();
         loop.execute(() -> loop.worker("disk")
-                .call(() -> begun.complete(true) && released.join(), ended -> afterwardsNs.complete(loop.longestJobNs())));
+                .call(
+                        () -> begun.complete(true) && released.join(),
+                        ended -> afterwardsNs.complete(loop.longestJobNs())));
         begun.join();
 
         long duringNs = loop.call(loop::longestJobNs);

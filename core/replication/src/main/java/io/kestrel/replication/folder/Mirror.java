@@ -109,7 +109,8 @@ public final class Mirror {
         var framer = new SnapshotFile.Framer(SnapshotFile.CHUNK_BYTES);
         Snapshot head =
                 new Snapshot("", 1, index, term, timeMs, List.of(), Agreement.Confirmed.NONE, false, Lineage.NONE);
-        Deque<Image> parts = new ArrayDeque<>(List.of(Image.of(SnapshotFile.headOf(head)), state.image(), end -> false));
+        Deque<Image> parts =
+                new ArrayDeque<>(List.of(Image.of(SnapshotFile.headOf(head)), state.image(), end -> false));
         return new Iterator<>() {
             @Override
             public boolean hasNext() {

@@ -19,7 +19,13 @@ public final class Witness {
      *
      * @param keptBeforeTerm one more than {@link Store#releasedInTerm}, or 0 from an earlier release
      */
-    public record Promise(long serial, long term, int vote, long lastIndex, long lastTerm, @Since(6) long keptBeforeTerm) {
+    public record Promise(
+            long serial,
+            long term,
+            int vote,
+            long lastIndex,
+            long lastTerm,
+            @Since(6) long keptBeforeTerm) {
         long releasedInTerm() {
             return keptBeforeTerm == 0 ? lastTerm : keptBeforeTerm - 1;
         }
@@ -55,7 +61,9 @@ public final class Witness {
             serial++;
             pad.write(
                     (int) (serial & 1) * SLOT_BYTES,
-                    ENVELOPE.seal(new Promise(serial, ballot.term(), voteOf(ballot), lastIndex, lastTerm, releasedInTerm + 1), scratch));
+                    ENVELOPE.seal(
+                            new Promise(serial, ballot.term(), voteOf(ballot), lastIndex, lastTerm, releasedInTerm + 1),
+                            scratch));
         }
     }
 

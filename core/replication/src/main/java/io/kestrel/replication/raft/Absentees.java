@@ -52,7 +52,8 @@ final class Absentees {
         }
         awaitedNs = platform.nanoTime();
         List<Member> absent = unasked.stream()
-                .filter(member -> !inquiries.computeIfAbsent(member, Inquiry::new).isNoFurther(lastTerm, lastIndex))
+                .filter(member ->
+                        !inquiries.computeIfAbsent(member, Inquiry::new).isNoFurther(lastTerm, lastIndex))
                 .toList();
         lastAwaited = absent.size() > 1 ? absent : List.of();
         return lastAwaited;

@@ -401,8 +401,9 @@ final class Leader implements Role {
     List<String> keepingUp() {
         Stream<Progress> healthy = Stream.concat(
                         followers.stream(), Stream.ofNullable(invitation).map(Invitation::progress))
-                .filter(follower ->
-                        succession.isHealthy(follower) && !follower.fitness.diskStuck() && follower.fitness.syncNs() < settings.stuckDiskNs());
+                .filter(follower -> succession.isHealthy(follower)
+                        && !follower.fitness.diskStuck()
+                        && follower.fitness.syncNs() < settings.stuckDiskNs());
         return Stream.concat(Stream.of(settings.name()), healthy.map(follower -> follower.name))
                 .toList();
     }

@@ -68,7 +68,8 @@ public sealed interface PeerMessage {
             boolean granted,
             Standing voter,
             @Since(4) List<Member> rival,
-            @Since(6) List<LogEnd> logEnd) implements PeerMessage {}
+            @Since(6) List<LogEnd> logEnd)
+            implements PeerMessage {}
 
     record LogEnd(long term, long index) {
         boolean isBeyond(long otherTerm, long otherIndex) {

@@ -88,7 +88,8 @@ public final class Replica implements Leadership {
         clock = new GroupClock(platform, settings, history, peers, applier);
         candidacy = new Candidacy(platform, settings, history, applier, installer);
         Absentees absentees = new Absentees(platform, settings, history, key);
-        roles = new Roles(platform, settings, history, peers, applier, agreement, clock, installer, candidacy, absentees);
+        roles = new Roles(
+                platform, settings, history, peers, applier, agreement, clock, installer, candidacy, absentees);
         handovers = new Handovers(platform, settings, history, peers, candidacy, roles);
         Voter voter = new Voter(platform, settings, history, peers, candidacy, roles);
         inbox = new PeerInbox(platform, settings, history, peers, agreement, clock, turns, installer, voter, roles);
@@ -273,7 +274,11 @@ public final class Replica implements Leadership {
 
     @Override
     public boolean isFollowing() {
-        return roles.current() instanceof Follower && hasLeader() && !isRecovering() && !applier.isFarBehind() && !candidacy.isDiskStuck(lastCycleNs);
+        return roles.current() instanceof Follower
+                && hasLeader()
+                && !isRecovering()
+                && !applier.isFarBehind()
+                && !candidacy.isDiskStuck(lastCycleNs);
     }
 
     /** Gives a spare machine this node's snapshot and its whole log, committed or not. It blocks the loop. */

@@ -44,7 +44,7 @@ final class Voter {
         if (ask.pre()) {
             lastPreVote = new Question(candidate, link, ask, ruledOut, platform.nanoTime());
             Optional<Member> rival = history.membership.rivalOf(candidate).filter(member -> logOrder < 0);
-            
+
             reply(
                     link,
                     ask,
@@ -119,6 +119,13 @@ final class Voter {
     private void reply(Link link, PeerMessage.AskVote ask, boolean granted, List<Member> rival) {
         peers.reply(
                 link,
-                new PeerMessage.Vote(store.term(), ask.pre(), ask.campaign(), granted, history.standing(), rival, List.of(new PeerMessage.LogEnd(history.log.lastTerm(), history.log.lastIndex()))));
+                new PeerMessage.Vote(
+                        store.term(),
+                        ask.pre(),
+                        ask.campaign(),
+                        granted,
+                        history.standing(),
+                        rival,
+                        List.of(new PeerMessage.LogEnd(history.log.lastTerm(), history.log.lastIndex()))));
     }
 }

@@ -64,7 +64,9 @@ final class SimComputeWorker implements ComputeWorker {
     /** A slow processor hands everything over, as a real one would. */
     @Override
     public long handOffNs() {
-        return hangs() || process.host().stepNs() > 0 || process.random().nextDouble() < handOffChance ? 0 : Long.MAX_VALUE;
+        return hangs() || process.host().stepNs() > 0 || process.random().nextDouble() < handOffChance
+                ? 0
+                : Long.MAX_VALUE;
     }
 
     private boolean hangs() {

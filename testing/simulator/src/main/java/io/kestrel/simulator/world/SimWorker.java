@@ -56,7 +56,9 @@ final class SimWorker implements Worker {
         if (!process.isAlive()) {
             return;
         }
-        if (process.isPaused() || process.host().disk().isStuck() || process.host().disk().hangs(name)) {
+        if (process.isPaused()
+                || process.host().disk().isStuck()
+                || process.host().disk().hangs(name)) {
             world.after(DutyCycle.TICK_NS, this::runNext);
             return;
         }

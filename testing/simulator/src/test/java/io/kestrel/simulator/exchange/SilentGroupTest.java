@@ -63,7 +63,10 @@ class SilentGroupTest {
         world.runFor(World.SECONDS);
         var unused = floor.exchange
                 .operator()
-                .control(leader, call -> new NodeMessage.TransferLeadership(call, followers.get(0).name()));
+                .control(
+                        leader,
+                        call -> new NodeMessage.TransferLeadership(
+                                call, followers.get(0).name()));
         floor.await("it yields", () -> !leader.hasRole("leader"));
         followers.get(0).host().crash();
         followers.get(1).host().disk().setStuck(false);
