@@ -75,7 +75,10 @@ class KafkaRightsTest extends LoneBrokerScenario {
         await(
                 () -> !leader.fencedAt.isEmpty() || leader.failures.toString().contains("left a transaction open"),
                 leader.failures::toString);
-        expectFailure("K10", () -> assertThat(leader.fencedAt).isNotEmpty());
+        expectFailure(
+                "K10",
+                "left a transaction open",
+                () -> assertThat(leader.fencedAt).as(leader.failures::toString).isNotEmpty());
 
         AclBinding alter = allow(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME, PatternType.LITERAL);
         Brokers.await(admin.createAcls(List.of(alter)).all());

@@ -252,6 +252,7 @@ class RecoveredReadersTest {
                 assertThat(messages).isNotEmpty();
                 KnownBug.expectFailure(
                         "R15",
+                        "oms-1",
                         () -> assertThatCode(
                                         () -> consumer.commit(messages.get(0).id()))
                                 .doesNotThrowAnyException());

@@ -40,7 +40,12 @@ class FirstGroupTest {
         nodes.world.runFor(5 * World.SECONDS);
 
         assertThat(second.isKnown()).isTrue();
-        KnownBug.expectFailure("L15", () -> assertThat(revoked.isCurrent()).isTrue());
+        KnownBug.expectFailure(
+                "L15",
+                "knows the revocations",
+                () -> assertThat(revoked.isCurrent())
+                        .as("it knows the revocations")
+                        .isTrue());
 
         nodes.hosts("oms-1").forEach(SimHost::start);
         assertThat(nodes.world.runUntil(revoked::isCurrent, 20 * World.SECONDS)).isTrue();

@@ -87,7 +87,12 @@ class LongFetchTest {
 
         long appliedIndex = appliedUnderLoad();
 
-        KnownBug.expectFailure("S12", () -> assertThat(appliedIndex).isPositive());
+        KnownBug.expectFailure(
+                "S12",
+                "has applied 0",
+                () -> assertThat(appliedIndex)
+                        .as("the follower has applied %d", appliedIndex)
+                        .isPositive());
     }
 
     @Test

@@ -35,6 +35,9 @@ class MuchOutputTest {
 
         KnownBug.expectFailure(
                 "S12",
-                () -> assertThat(scenario.statusOf(leader).snapshotIndex()).isEqualTo(snapshotIndex));
+                "the snapshot that is being fetched",
+                () -> assertThat(scenario.statusOf(leader).snapshotIndex())
+                        .as("the snapshot that is being fetched")
+                        .isEqualTo(snapshotIndex));
     }
 }

@@ -91,7 +91,10 @@ class ReplayTest {
         boolean led = scenario.world.runUntil(() -> current.hasRole("leader"), World.SECONDS);
 
         assertThat(isReplaying(replaying)).isTrue();
-        KnownBug.expectFailure("S15", () -> assertThat(led).isFalse());
+        KnownBug.expectFailure(
+                "S15",
+                "the corrupted replica leads",
+                () -> assertThat(led).as("the corrupted replica leads").isFalse());
     }
 
     @Test

@@ -205,7 +205,7 @@ class KafkaStaleBrokerTest extends KafkaScenario {
 
         Leader next = leader(2);
         await(() -> next.alarms().toString().contains("lacks IDs 1 to 200"), next.alarms()::toString);
-        expectFailure("N7", () -> assertTopicIsHistoryThrough(0));
+        expectFailure("N7", "[previous ID]", () -> assertTopicIsHistoryThrough(0));
     }
 
     @Test

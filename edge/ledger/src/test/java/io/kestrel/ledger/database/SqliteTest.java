@@ -116,6 +116,7 @@ class SqliteTest extends MendingContract {
                     .hasMessageContaining("cannot tell whether the key has been revoked");
             KnownBug.expectFailure(
                     "L15",
+                    "cannot tell whether the key has been revoked",
                     () -> assertThatCode(() -> new LedgerClient(node).audit("trades-2", timeout))
                             .doesNotThrowAnyException());
             assertThat(new LedgerClient(recovery.node(ledger.member()))

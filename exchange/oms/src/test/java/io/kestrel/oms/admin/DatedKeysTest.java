@@ -66,7 +66,8 @@ class DatedKeysTest {
     @Test
     void datedKeysGoOnThoughAFastClockFillsTheWholeTable() {
         Set<OmsReply> replies = repliesBesideAFastClock(1);
-        KnownBug.expectFailure("O7", () -> assertThat(replies).containsOnly(DONE));
+        KnownBug.expectFailure(
+                "O7", "may have been used long ago", () -> assertThat(replies).containsOnly(DONE));
     }
 
     @Test

@@ -175,7 +175,7 @@ class ConsumerListTest {
 
         bus.catchUp(copy);
 
-        KnownBug.expectFailure("R32", () -> assertThat(bus.cursors()).isEmpty());
+        KnownBug.expectFailure("R32", "risk", () -> assertThat(bus.cursors()).isEmpty());
     }
 
     /** As after a rebuild or a restore. The publisher may be back before the list is, or after. */

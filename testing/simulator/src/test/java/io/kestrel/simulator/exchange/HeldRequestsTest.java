@@ -114,7 +114,10 @@ class HeldRequestsTest {
         hold(8);
         int left = floor.orders(FIRST_ACCOUNT).size();
 
-        KnownBug.expectFailure("O3", () -> assertThat(left).isZero());
+        KnownBug.expectFailure(
+                "O3",
+                "1 order is left",
+                () -> assertThat(left).as("%d order is left", left).isZero());
     }
 
     @Test
