@@ -50,6 +50,13 @@ public record ClusterConfig(
                         .toList();
     }
 
+    /** The nodes that run, and take in what the replicated groups give out: gateways, ledgers, feeds, APIs and the standby's keeper. */
+    public List<NodeConfig> readersOfGroups() {
+        Stream<NodeConfig> keeper = sites.hasStandby() ? Stream.of(sites.keeperAt(sites.standby())) : Stream.of();
+        return Stream.concat(nodes.stream().filter(node -> !node.isReplica()), keeper)
+                .toList();
+    }
+
     /** As if both sites served, for whoever must find a group while it moves. */
     public ClusterConfig spanningSites() {
         return with(everyNode().stream().filter(node -> !node.isKeeper()).toList(), sites);

@@ -47,6 +47,11 @@ public interface Link {
         return 0;
     }
 
+    /** The newest rules that the node which opened this link knows. */
+    default int knownRules() {
+        return Release.RULES;
+    }
+
     /** Whose key opened this link. */
     Identity identity();
 

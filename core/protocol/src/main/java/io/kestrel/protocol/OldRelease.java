@@ -4,16 +4,16 @@ import io.kestrel.platform.Link;
 import org.agrona.DirectBuffer;
 
 /**
- * Recognises processes of 0.2.0 and 0.3.0, which are refused. Their handshake is that of 0.4.0, so they show only by a message
- * that lacks the fields which 0.4.0 added. Stored messages may lack those too, and are never put to this test.
+ * Recognises processes of 0.4.0 or earlier, which are refused. One that calls shows in its hello. One that is called shows only by a
+ * message that lacks the fields which 0.5.0 added. Stored messages may lack those too, and are never put to this test.
  */
 public final class OldRelease {
-    private static final int OLDEST_FIELDS = 4;
-    private static final String CAUSE = " is of release 0.3.0 or earlier. " + Link.UPGRADE_STEP;
+    private static final int OLDEST_FIELDS = 5;
+    private static final String CAUSE = " is of release 0.4.0 or earlier. " + Link.UPGRADE_STEP;
 
     private OldRelease() {}
 
-    /** Whether the bytes from which a message was decoded end before a field that 0.4.0 sends. */
+    /** Whether the bytes from which a message was decoded end before a field that 0.5.0 sends. */
     public static <T> boolean sent(Codec<T> codec, T message, DirectBuffer bytes) {
         return bytes.capacity() < codec.encode(message, OLDEST_FIELDS).capacity();
     }

@@ -1,6 +1,7 @@
 package io.kestrel.protocol;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Release;
 
 /**
  * The versions of a state machine's rules.
@@ -13,9 +14,14 @@ public record Rules(int known, int started) {
 
     /**
      * Every node that can join this one's group knows this version. A group below it is new or was stopped
-     * for its upgrade, so its leader starts the newest before anything else. Any other waits until all members know them.
+     * for its upgrade, so its leader starts the newest before anything else. Any other waits until all members and readers know them.
      */
     public static final int BASELINE = 2;
+
+    /** What a node that is no replica answers. It can take in whatever a group gives out under these rules. */
+    public static Rules ofReader() {
+        return new Rules(Release.RULES, Release.RULES);
+    }
 
     /** A matching group's one command: this version applies to all later entries. Answered with {@link Rules}. */
     public record Start(Identity by, int version) {

@@ -59,9 +59,6 @@ public final class Submission {
     /** How long before this was written the client may have sent its logon. Only gateways of 0.4.0 gave it. */
     public long ageMs;
 
-    /** Whether a login is from a gateway of an {@link OldRelease}. */
-    public boolean ofOldRelease;
-
     /** Of a broker's login, whose {@link #account} is the first of its session's range. */
     public int lastAccount;
 
@@ -186,7 +183,6 @@ public final class Submission {
                 gateway = in.varint();
                 options = in.u8();
                 lastReport = in.varint();
-                ofOldRelease = in.remaining() == 0;
                 nextReportId = in.remaining() > 0 ? in.varint() : 0;
                 streamId = in.remaining() > 0 ? in.varint() : 0;
                 ageMs = in.remaining() > 0 ? in.varint() : 0;

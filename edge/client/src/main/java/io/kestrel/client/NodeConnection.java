@@ -248,7 +248,7 @@ public final class NodeConnection {
         public void onFrame(Link from, DirectBuffer frame) {
             NodeMessage message = NodeMessage.CODEC.decode(frame);
             Exchange<?> exchange = exchanges.get(numberOf(message));
-            if (isOfOldReplica(message, frame)) {
+            if (message instanceof NodeMessage.Status && OldRelease.sent(NodeMessage.CODEC, message, frame)) {
                 failAll(OldRelease.refusal(node.name()));
                 from.close();
             } else if (exchange != null) {
@@ -262,13 +262,6 @@ public final class NodeConnection {
         @Override
         public void onClose(Link closed, String cause) {
             failAll(cause);
-        }
-
-        /** A gateway or ledger has no members, and in 0.4.0 its status still ended where 0.3.0's did. */
-        private boolean isOfOldReplica(NodeMessage message, DirectBuffer frame) {
-            return message instanceof NodeMessage.Status answer
-                    && !answer.status().members().isEmpty()
-                    && OldRelease.sent(NodeMessage.CODEC, message, frame);
         }
 
         private long numberOf(NodeMessage message) {

@@ -8,6 +8,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Rights;
+import io.kestrel.protocol.Rules;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,9 @@ public final class StatusDesk implements Link.Listener {
         NodeMessage request = NodeMessage.CODEC.decode(frame);
         if (!Rights.BOOKS.include(link.identity().scope())
                 || link.queuedBytes() > UNREAD_STATUS_BYTES
-                || !(request instanceof NodeMessage.GetStatus || request instanceof NodeMessage.GetCredentials)) {
+                || !(request instanceof NodeMessage.GetStatus
+                        || request instanceof NodeMessage.GetCredentials
+                        || request instanceof NodeMessage.GetRules)) {
             throw new MalformedException("a " + kind + " gives only its status, and only to a read, admin or node key");
         } else if (link.isAmong(revoked)) {
             refuse(link, NodeMessage.Rejected.REVOKED);
@@ -85,9 +88,15 @@ public final class StatusDesk implements Link.Listener {
             throw new MalformedException("a key may ask a " + kind + " for its status 1,000 times a second");
         }
         allowance.spend(nowNs, STATUS_NS);
-        link.send(NodeMessage.CODEC.encode(
-                request instanceof NodeMessage.GetCredentials question
-                        ? question.answer(link.identity(), platform)
-                        : new NodeMessage.Status(status.get())));
+        link.send(NodeMessage.CODEC.encode(answerTo(request, link.identity())));
+    }
+
+    private NodeMessage answerTo(NodeMessage request, Identity asker) {
+        if (request instanceof NodeMessage.GetRules question) {
+            return new NodeMessage.Reply(question.call(), Rules.CODEC.encode(Rules.ofReader()));
+        }
+        return request instanceof NodeMessage.GetCredentials question
+                ? question.answer(asker, platform)
+                : new NodeMessage.Status(status.get());
     }
 }

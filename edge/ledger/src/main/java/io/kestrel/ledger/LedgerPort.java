@@ -34,9 +34,6 @@ import org.agrona.DirectBuffer;
 final class LedgerPort implements Link.Listener {
     static final int MAX_REQUEST_BYTES = 1 << 10;
 
-    /** The newest rules whose trades and changes it can store whole. */
-    private static final Rules RULES = new Rules(6, 6);
-
     private static final int MAX_QUEUED_BYTES = 1 << 20;
     private static final int MAX_WAITING = 64;
     private static final int MAX_WAITING_A_KEY = 16;
@@ -95,7 +92,7 @@ final class LedgerPort implements Link.Listener {
         } else if (request instanceof NodeMessage.Call call) {
             onCall(link, call);
         } else if (request instanceof NodeMessage.GetRules get) {
-            send(link, new NodeMessage.Reply(get.call(), Rules.CODEC.encode(RULES)));
+            send(link, new NodeMessage.Reply(get.call(), Rules.CODEC.encode(Rules.ofReader())));
         } else if (request instanceof NodeMessage.GetCredentials question) {
             send(link, question.answer(link.identity(), platform));
         } else if (request instanceof NodeMessage.Control control) {

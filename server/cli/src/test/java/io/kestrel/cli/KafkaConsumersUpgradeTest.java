@@ -3,10 +3,10 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.kestrel.client.StreamConsumer;
 import io.kestrel.kafka.KafkaBus;
 import io.kestrel.kafka.LocalKafka;
 import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Link;
 import io.kestrel.protocol.BusCall;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +21,18 @@ class KafkaConsumersUpgradeTest {
     private static final String RESULTS = "results-1";
     private static final String REGISTER = "register-consumer --stream " + RESULTS + " ";
 
+    /** A program for the old release's library. */
+    private static final String COMMITS_THE_FIRST = """
+            class Risk {
+                public static void main(String[] args) throws Exception {
+                    try (var cluster = io.kestrel.operations.Cluster.open(java.nio.file.Path.of(args[0]));
+                            var risk = io.kestrel.client.StreamConsumer.open(cluster.bus(), "results-1", "risk")) {
+                        risk.commit(risk.poll(java.time.Duration.ofMinutes(1)).get(0).id());
+                    }
+                }
+            }
+            """;
+
     @Test
     void aNameKeepsItsGroupAndPositionAndTheOldCommandsThenFail(@TempDir Path dir) throws IOException {
         var old = new PreviousRelease("0.4.0");
@@ -28,17 +40,23 @@ class KafkaConsumersUpgradeTest {
                 var test = new TestCluster(dir.resolve("cluster"))) {
             startWithRisk(old, test, kafka);
             old.ok(test, Tapes.load(dir, 200, 1));
+            Path consumer = Files.writeString(dir.resolve("Risk.java"), COMMITS_THE_FIRST);
+            Run.of(List.of(
+                            old.command().toString(),
+                            "java",
+                            consumer.toString(),
+                            Cluster.fileIn(test.dir()).toString()))
+                    .lines();
             try (Cluster cluster = test.open();
-                    var keyless = new KafkaBus(cluster.kafka(), List.of(RESULTS));
-                    var risk = StreamConsumer.open(cluster.bus(), RESULTS, "risk")) {
-                risk.commit(risk.poll(TestCluster.PATIENCE).get(0).id());
+                    var keyless = new KafkaBus(cluster.kafka(), List.of(RESULTS))) {
                 assertThat(catchThrowable(() -> keyless.register(RESULTS, "risk", Duration.ofSeconds(5))))
                         .hasMessageContaining("until its group is upgraded");
                 assertThat(catchThrowable(() -> cluster.bus().register(RESULTS, "new", Duration.ofSeconds(10))))
-                        .hasMessageContaining("matching-1-a has yet to be upgraded");
+                        .hasMessageContaining(Link.UPGRADE_STEP);
 
-                test.ok("stop matching-1-a");
-                test.ok("start matching-1-a");
+                old.ok(test, "down");
+                test.ok("up");
+                Upgrades.awaitNewestRules(test, "matching-1");
                 test.ok(REGISTER + "new");
 
                 assertThat(old.run(test, "retire-consumer --stream " + RESULTS + " risk")

@@ -20,7 +20,7 @@ class PreviousReleaseOnKafkaTest {
     @Test
     void onKafkaEachReleaseFencesTheOtherAndReadsWhatItWrote(@TempDir Path dir, @TempDir Path brokers)
             throws IOException {
-        PreviousRelease old = new PreviousRelease("0.4.0");
+        PreviousRelease old = new PreviousRelease("0.5.0");
         List<String> groups = List.of("oms-1", "matching-1");
         try (LocalKafka kafka = LocalKafka.on(brokers, 3);
                 TestCluster local = new TestCluster(dir)) {
@@ -39,13 +39,13 @@ class PreviousReleaseOnKafkaTest {
                     assertThat(old.runsIn(local.process(leader).pid().orElseThrow()))
                             .isEqualTo(leader.endsWith("-b"));
                 }
+                local.ok("restart gateway-2 ledger-2 ledger-3 feed-1");
                 for (String group : groups) {
                     local.ok("restart " + group + "-b");
                     local.ok("restart " + group + "-c");
                     awaitNewestRules(local, group);
                     awaitPublished(local, load);
                 }
-                local.ok("restart gateway-2 ledger-2 ledger-3");
                 assertThat(awaitAgreement(local, load).nodes()).noneMatch(node -> old.runsIn(node.pid()));
                 load.finishAndCheck();
             }

@@ -32,10 +32,9 @@ class PreviousReleaseTest {
 
     @Test
     void eachReleaseLeadsTheOtherAndInstallsItsSnapshotsAndThenTheNewRulesStart(@TempDir Path dir) throws IOException {
-        PreviousRelease old = new PreviousRelease("0.4.0");
+        PreviousRelease old = new PreviousRelease("0.5.0");
         try (TestCluster local = new TestCluster(dir)) {
             Upgrades.create(old, local, "");
-            Path oldAdmin = local.keyFile("admin anna");
             try (OpenEndedLoad load = new OpenEndedLoad(local, FIRST_REQUESTS)) {
                 local.ok("restart gateway-1 ledger-1");
                 // Members "a" move to the new release, on the old one's snapshots.
@@ -66,12 +65,11 @@ class PreviousReleaseTest {
                         .toList();
                 assertThat(left).contains("oms-1-b", "matching-1-b", "bus-1-b", "gateway-2", "ledger-2");
                 assertThat(left).noneMatch(name -> name.endsWith("-a"));
-                local.run("add-feed").failedWith(1, "Upgrade every node first");
-                local.run("add-group oms").failedWith(1, "matching-1 has not started this release's rules");
-                local.run("rotate secret add").failedWith(1, "Upgrade every node first");
-                assertThat(lateOrderAt(local, "gateway-1")).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
+                assertThat(lateOrderAt(local, "gateway-1")).isEqualTo(Outcome.EXPIRED);
+                assertThat(lateOrderAt(local, "gateway-2")).isEqualTo(Outcome.EXPIRED);
 
-                // Each group starts its new rules without waiting for the others, or for gateways and ledgers.
+                // Each group starts its new rules without waiting for the others.
+                local.ok("restart gateway-2 ledger-2 ledger-3 feed-1");
                 for (String group : GROUPS) {
                     local.ok("restart " + group + "-b " + group + "-c");
                     if (!group.equals("bus-1")) {
@@ -80,34 +78,18 @@ class PreviousReleaseTest {
                     awaitAgreement(local, load);
                 }
                 old.ok(local, "deposit --account 20 --asset 0 --amount 50 --id third");
-                assertThat(lateOrderAt(local, "gateway-2")).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
                 assertThat(lateOrderAt(local, "gateway-1")).isEqualTo(Outcome.EXPIRED);
-                local.ok("restart gateway-2 ledger-2 ledger-3");
                 local.ok("add-feed --port " + (local.port() + 70));
-                local.ok("restart feed-1");
+                local.ok("restart feed-2");
                 assertThat(awaitAgreement(local, load).nodes()).noneMatch(node -> old.runsIn(node.pid()));
-
-                // Gateways and ledgers have seen the secret, so the upgrade ends with a new one.
-                local.ok("rotate secret add");
-                local.run("rotate secret use").failedWith(1, "gateway-1 still runs on the cluster's secret");
-                local.ok("restart gateway-1 gateway-2 ledger-1 ledger-2 ledger-3");
-                local.ok("rotate secret use");
-                local.ok("restart");
-                local.ok("rotate secret retire --scope node");
-                awaitAgreement(local, load);
                 load.finishAndCheck();
             }
             assertThat(local.ok("balances --account 20").get(1)).startsWith("20,0,550,0");
-
-            local.ok("rotate secret retire --scope all");
-            local.run("balances --key-file " + oldAdmin).failedWith(1, "refused");
-            assertThat(local.ok("keys")).anyMatch(row -> row.matches("admin,anna,1,.*,retired"));
-            assertThat(local.ok("keys --nodes")).anyMatch(row -> row.matches("gateway-1,gateway,[0-9a-f]{8},,,"));
             verify(local);
         }
     }
 
-    /** The answer to an order that is both unfunded and, where deadlines count, two seconds late. */
+    /** The answer to an order that is both unfunded and two seconds late. */
     private static Outcome lateOrderAt(TestCluster local, String gateway) throws IOException {
         var answer = new CompletableFuture<CompletableFuture<Trader.Answer>>();
         TraderListener dawdler = new TraderListener() {

@@ -28,7 +28,8 @@ class RollingUpgradeTest {
             local.ok("snapshot oms-1-a");
             local.ok("replace-disk --erase oms-1-b");
 
-            next.run(local, "restart oms-1-b oms-1-c").lines();
+            next.run(local, "restart gateway-2 ledger-2 ledger-3 oms-1-b oms-1-c")
+                    .lines();
             assertThat(Await.until(
                             TestCluster.PATIENCE,
                             () -> local.ok("rules oms-1").stream()

@@ -2,12 +2,17 @@ package io.kestrel.cli;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Trader;
+import io.kestrel.client.TraderListener;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.platform.Address;
 import io.kestrel.protocol.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,6 +84,23 @@ final class Upgrades {
                             .filter(now -> now.consumedId() >= producedId)
                             .isPresent());
         }
+    }
+
+    static void failToLogOn(TestCluster local, String name) throws IOException {
+        Address address = local.process(name).node().address();
+        local.awaitStatus(name, status -> !status.node(name).note().contains("cannot connect"));
+        try (Cluster cluster = local.open()) {
+            List<Address> gateway = List.of(address);
+            assertThatThrownBy(() -> Trader.connect(gateway, cluster.tradeKey(1), new TraderListener() {})
+                            .close())
+                    .isInstanceOf(KestrelException.class);
+        }
+    }
+
+    static void awaitLogged(TestCluster local, String node, String text) throws IOException {
+        Path log = local.process(node).log();
+        Await.until(TestCluster.PATIENCE, () -> Files.readString(log).contains(text));
+        assertThat(log).content().contains(text);
     }
 
     private static boolean isHealthy(ClusterStatus status) {

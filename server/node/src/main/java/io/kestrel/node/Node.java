@@ -13,7 +13,6 @@ import io.kestrel.node.common.Preparation;
 import io.kestrel.node.common.Program;
 import io.kestrel.node.common.RulesSurvey;
 import io.kestrel.node.common.StandbyDesk;
-import io.kestrel.node.common.Survey;
 import io.kestrel.node.common.Upkeep;
 import io.kestrel.node.matching.MatchingProgram;
 import io.kestrel.node.oms.OmsProgram;
@@ -23,6 +22,7 @@ import io.kestrel.node.port.KeyDesk;
 import io.kestrel.node.port.KnownRevocations;
 import io.kestrel.node.port.Lead;
 import io.kestrel.node.port.NodePort;
+import io.kestrel.node.port.OutdatedNodes;
 import io.kestrel.node.routes.BuiltInBusAccess;
 import io.kestrel.node.routes.Detour;
 import io.kestrel.node.routes.Pressures;
@@ -129,11 +129,11 @@ public final class Node {
         lateCopies = new LateCopies(replica, program);
         detour = new Detour(
                 platform, replica, replica.handovers(), routes, config.sites(), settings.electionTimeoutNs());
-        rules = new RulesSurvey(platform, replica, adapter, proposer, new Survey(platform, key));
+        rules = new RulesSurvey(parts);
         upkeep = new Upkeep(parts, program, outboxes -> machineOf(group, outboxes));
         revocations = new KnownRevocations(platform, new Lag(replica), adapter);
         keyDesk = new KeyDesk(platform);
-        port = new NodePort(platform, replica.inbox(), adapter, revocations, new Dispatch());
+        port = new NodePort(platform, replica.inbox(), adapter, revocations, new OutdatedNodes(config), new Dispatch());
         lead = new Lead(replica, port.sessions(), this::onLeadChanged);
         metrics = new NodeMetrics(replica, adapter, buffers, proposer, routes, pressures);
         repairer = new Repairer(platform, key, buffers, replica::repairSources);
@@ -149,6 +149,7 @@ public final class Node {
     /** Takes in the groups that have been added to the cluster's file. */
     public void onGrowth(ClusterConfig grown) {
         routes.onGrowth(grown);
+        rules.onGrowth(grown);
         program.onGrowth(grown);
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.operations;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.NodeClient;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Starts a new version of a group's rules, once every member can apply it. */
+/** Starts a new version of a group's rules, once every member can apply it and every other node can read its output. */
 public final class RuleVersions {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -31,7 +32,7 @@ public final class RuleVersions {
         this.group = group;
     }
 
-    /** For a feature of the fifth rules, which a group or a ledger of 0.4.0 would pass over. A ledger that is down is not asked. */
+    /** For a feature of the fifth rules, which a group that has yet to start them would pass over. Their start has waited for every ledger. */
     public static void requireFifthEverywhere(Cluster cluster) throws IOException {
         Maintenance maintenance = new Maintenance(cluster, line -> {});
         for (String group : cluster.config().replicatedGroups()) {
@@ -47,15 +48,25 @@ public final class RuleVersions {
                 });
             }
         }
-        for (ClusterStatus.NodeState ledger : cluster.status().group(NodeConfig.LEDGER)) {
-            if (ledger.role().equals("serving")) {
-                try {
-                    cluster.node(ledger.name()).control(NodeMessage.GetRules::new, TIMEOUT);
-                } catch (KestrelException e) {
-                    throw new KestrelException(
-                            ledger.name() + " could not store what this changes; upgrade it first", e);
-                }
-            }
+    }
+
+    /** The nodes besides replicas that have not said that they know this version. */
+    public List<String> readersLacking(int version) {
+        return cluster.config().readersOfGroups().stream()
+                .filter(reader -> !knows(reader, version))
+                .map(NodeConfig::name)
+                .toList();
+    }
+
+    private boolean knows(NodeConfig reader, int version) {
+        try {
+            NodeClient node = cluster.connections().node(reader.member());
+            return Rules.CODEC
+                            .decode(node.control(NodeMessage.GetRules::new, TIMEOUT))
+                            .known()
+                    >= version;
+        } catch (KestrelException silentOrOld) {
+            return false;
         }
     }
 
@@ -72,6 +83,11 @@ public final class RuleVersions {
         return rules;
     }
 
+    public static String waitsFor(int version, List<String> readers) {
+        return "version " + version + " of the rules waits for " + String.join(", ", readers)
+                + ". Start each on a release that knows it, or take it out of the cluster's file";
+    }
+
     public void start(int version) throws IOException {
         byMember().forEach((member, rules) -> {
             if (version < rules.started()) {
@@ -83,6 +99,10 @@ public final class RuleVersions {
                         member + " knows the rules only up to version " + rules.known() + "; upgrade it first");
             }
         });
+        List<String> lacking = readersLacking(version);
+        if (!lacking.isEmpty()) {
+            throw new KestrelException(waitsFor(version, lacking));
+        }
         List<Member> members = cluster.config().members(group);
         if (Streams.kind(group).equals("oms")) {
             cluster.connections().oms(members).change(new OmsChange.SetRules(version));

@@ -4,6 +4,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Release;
 import java.security.MessageDigest;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,7 +26,7 @@ final class ClientHandshake implements Handshake {
         // Only gateways take an account's key, and any of them can trade for it anyway.
         boolean trades = key.identity().scope().isOfAccount();
         this.requiredName = trades ? () -> "" : requiredName;
-        newestVersion = trades ? Link.VERSION : Math.max(Link.VERSION, Proofs.NAMED_VERSION);
+        newestVersion = trades ? Link.VERSION : Release.RULES;
         hello = Proofs.hello(key, newestVersion, tools.nonce());
     }
 

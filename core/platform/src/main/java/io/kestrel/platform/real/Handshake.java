@@ -1,6 +1,8 @@
 package io.kestrel.platform.real;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Link;
+import io.kestrel.platform.Release;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
@@ -34,6 +36,11 @@ public interface Handshake {
 
     /** That of the proven key. See {@link Identity#origin}. */
     Identity origin();
+
+    /** See {@link Link#knownRules}. */
+    default int knownRules() {
+        return Release.RULES;
+    }
 
     /** Tells the peer why the handshake failed, if this side does that. */
     default void refuse(String cause, Consumer<byte[]> out) {}

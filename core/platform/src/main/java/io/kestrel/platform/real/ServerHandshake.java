@@ -30,6 +30,9 @@ final class ServerHandshake implements Handshake {
         String admit(Identity key);
     }
 
+    /** Those of 0.5.0, which offers {@link Proofs#NAMED_VERSION}. Later releases offer the number of their rules. */
+    private static final int OLDEST_RULES = 5;
+
     private final KeyCheck keys;
     private final Tools tools;
     private final Gate gate;
@@ -39,6 +42,7 @@ final class ServerHandshake implements Handshake {
     private @Nullable CompletableFuture<DirectBuffer> welcome;
     private byte[] hello = {};
     private byte[] challenge = {};
+    private int newest;
 
     /** {@code onAnswer} is called on any thread, and has the loop {@link #resume}. */
     ServerHandshake(KeyCheck keys, Tools tools, Gate gate, Room room, Runnable onAnswer) {
@@ -87,6 +91,11 @@ final class ServerHandshake implements Handshake {
     }
 
     @Override
+    public int knownRules() {
+        return Math.max(OLDEST_RULES, newest);
+    }
+
+    @Override
     public void refuse(String cause, Consumer<byte[]> out) {
         String brief = cause.substring(0, Math.min(cause.length(), MAX_CAUSE_CHARS));
         out.accept(Handshake.message(REFUSAL, brief.getBytes(StandardCharsets.UTF_8)));
@@ -98,7 +107,7 @@ final class ServerHandshake implements Handshake {
         }
         hello = Handshake.bytesOf(frame);
         int oldest = Byte.toUnsignedInt(hello[Integer.BYTES]);
-        int newest = Byte.toUnsignedInt(hello[Integer.BYTES + 1]);
+        newest = Byte.toUnsignedInt(hello[Integer.BYTES + 1]);
         int version = Math.min(newest, Link.VERSION);
         Keys.Claim claimed = Keys.claim(Proofs.keyName(frame));
         Identity identity = claimed.identity();
@@ -106,6 +115,10 @@ final class ServerHandshake implements Handshake {
             throw new MalformedException(
                     "version: the client speaks " + oldest + " to " + newest + ", the server " + OLDEST_VERSION + " to "
                             + Link.VERSION + (newest < OLDEST_VERSION ? ". " + Link.UPGRADE_STEP : ""));
+        }
+        if (newest < Proofs.NAMED_VERSION && (identity.scope().isOfNode() || identity.scope() == Scope.ADMIN)) {
+            throw new MalformedException("version: this key needs " + Proofs.NAMED_VERSION
+                    + ", which 0.4.0 and earlier lack. " + Link.UPGRADE_STEP);
         }
         if (identity.scope() == Scope.METRICS) {
             throw new MalformedException("a metrics key opens only /metrics");

@@ -44,6 +44,7 @@ final class TcpLink extends FrameReader implements Link, SocketBytes.Owner, Reti
     private @Nullable Future<?> deadline;
     private @Nullable Lifeline lifeline;
     private int maxFrameBytes;
+    private int knownRules;
     private long openingNs;
     private boolean dialled;
     private boolean fromNode;
@@ -143,6 +144,11 @@ final class TcpLink extends FrameReader implements Link, SocketBytes.Owner, Reti
     @Override
     public long openingNs() {
         return openingNs;
+    }
+
+    @Override
+    public int knownRules() {
+        return knownRules;
     }
 
     @Override
@@ -343,6 +349,7 @@ final class TcpLink extends FrameReader implements Link, SocketBytes.Owner, Reti
     private void onProven(@Nullable Identity proven) {
         if (proven != null) {
             origin = requireNonNull(handshake).origin();
+            knownRules = handshake.knownRules();
             if (!dialled) {
                 loop.retirements().add(origin, this);
             }

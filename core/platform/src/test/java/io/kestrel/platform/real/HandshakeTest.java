@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,25 @@ class HandshakeTest {
                 assertThat(peer.receiveRefusal())
                         .isEqualTo("version: the client speaks 1 to 1, the server 2 to 2. " + Link.UPGRADE_STEP);
             }
+        }
+    }
+
+    @Test
+    void aNodeOrAnAdminMustOfferVersionThreeAndANodeShowsTheRulesThatItKnows() throws IOException {
+        for (Scope scope : List.of(Scope.NODE, Scope.GATEWAY, Scope.LEDGER, Scope.ADMIN)) {
+            try (RawPeer peer = net.dialRaw()) {
+                peer.send(RawPeer.hello(2, 2, Keys.format(KEYS.issue(new Identity(scope, "old", 1)))));
+
+                assertThat(peer.receiveRefusal()).startsWith("version: ").endsWith(Link.UPGRADE_STEP);
+            }
+        }
+        Key ledger = KEYS.issue(new Identity(Scope.LEDGER, "ledger-1", 1));
+        try (RawPeer peer = net.dialRaw()) {
+            byte[] hello = RawPeer.hello(2, 3, Keys.format(ledger));
+            peer.send(hello);
+            peer.send(RawPeer.signed(2, Keys.format(ledger), hello, peer.receive()));
+
+            assertThat(server.awaitOpen().knownRules()).isEqualTo(5);
         }
     }
 

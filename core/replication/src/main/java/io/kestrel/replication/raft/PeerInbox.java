@@ -8,7 +8,6 @@ import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NoOtherCase;
-import io.kestrel.protocol.OldRelease;
 import io.kestrel.replication.ReplicaSettings;
 import io.kestrel.replication.digest.Agreement;
 import java.util.LinkedHashMap;
@@ -65,8 +64,6 @@ public final class PeerInbox {
                 callers.put(link, new Caller(from.process, from.pair, again.lineage()));
             }
             onMessage(from.process, link, message);
-        } else if (message instanceof PeerMessage.Hello hello && hello.incarnation() == 0) {
-            throw new MalformedException(OldRelease.refusal(hello.from().name()));
         } else if (message instanceof PeerMessage.Hello hello
                 && hello.group().equals(settings.groupStamp())
                 && hello.to().equals(settings.name())) {

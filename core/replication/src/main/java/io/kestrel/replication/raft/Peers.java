@@ -309,7 +309,7 @@ final class Peers {
         public void onFrame(Link link, DirectBuffer frame) {
             waiting = false;
             PeerMessage message = PeerMessage.CODEC.decode(frame);
-            if (message instanceof PeerMessage.Hello answer) {
+            if (message instanceof PeerMessage.Hello answer && !OldRelease.sent(PeerMessage.CODEC, answer, frame)) {
                 reached = answer.incarnation();
             } else if (reached == 0) {
                 throw new MalformedException(OldRelease.refusal(member.name()));

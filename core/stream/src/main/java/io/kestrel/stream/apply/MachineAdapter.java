@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 
 /**
@@ -46,7 +47,9 @@ public final class MachineAdapter implements StateMachine {
     private final NavigableMap<String, Inlet> inlets = new TreeMap<>();
     private Set<Identity> revoked = Set.of();
     private Interpreter state;
+    private IntConsumer onRules = version -> {};
     private long appliedIndex;
+    private int deliveredRules;
 
     public MachineAdapter(
             ComputeWorker worker, Buffers buffers, Function<Outboxes, Machine> factory, Observer observer) {
@@ -75,6 +78,12 @@ public final class MachineAdapter implements StateMachine {
 
     public long appliedIndex() {
         return appliedIndex;
+    }
+
+    /** Hears of each change of the rules in force, before anything that was written under them can be read. */
+    public void onRules(IntConsumer listener) {
+        onRules = listener;
+        listener.accept(deliveredRules);
     }
 
     /** A stream's inlet, for reading. One that was never fenced or appended to is at the start. */
@@ -130,6 +139,7 @@ public final class MachineAdapter implements StateMachine {
 
     @Override
     public void deliver() {
+        deliverRules();
         state.outputs.deliverTo(buffers);
         if (revoked.size() != state.revoked.size()) {
             revoked = Set.copyOf(state.revoked);
@@ -205,9 +215,18 @@ public final class MachineAdapter implements StateMachine {
     private void replace(Interpreter restored, Positions positions) {
         state.machine.discard();
         state = restored;
+        deliverRules();
         state.outputs.restore(buffers, positions);
         revoked = Set.copyOf(state.revoked);
         copyInlets();
+    }
+
+    private void deliverRules() {
+        int started = state.machine.rules().started();
+        if (started != deliveredRules) {
+            deliveredRules = started;
+            onRules.accept(started);
+        }
     }
 
     private void copyInlets() {

@@ -24,22 +24,34 @@ final class Watch {
     void ask() {
         session.call(new OmsCall.GetWatch(session.account(), session.keySerial()), reply -> {
             if (!(reply instanceof OmsReply.Watch answer)) {
-                session.close(CloseCause.UNAVAILABLE, "order management takes no watch keys before it is upgraded");
+                closeUntilUpgraded();
             } else if (answer.outcome() != Outcome.ACCEPTED) {
                 session.end(answer.outcome());
             } else if (!described) {
                 described = true;
-                // Under earlier rules this fails, and the session goes without.
                 session.call(
                         new OmsCall.DescribeOrders(
                                 session.account(), session.logon.resume() ? session.logon.lastReport() : 0),
-                        done -> ask());
+                        this::onDescribed);
             } else if (!started) {
                 started = true;
                 see(answer.lastRequest(), answer.lastReport(), answer.streamId());
                 session.begin(0, seen);
             }
         });
+    }
+
+    /** A session that went on without it would never be told of new and refused orders. */
+    private void onDescribed(OmsReply reply) {
+        if (reply instanceof OmsReply.Done) {
+            ask();
+        } else {
+            closeUntilUpgraded();
+        }
+    }
+
+    private void closeUntilUpgraded() {
+        session.close(CloseCause.UNAVAILABLE, "order management takes no watch keys before it is upgraded");
     }
 
     /** Returns whether the report is one to deliver. */

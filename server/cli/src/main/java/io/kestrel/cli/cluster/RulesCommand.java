@@ -4,7 +4,10 @@ import io.kestrel.cli.common.ClusterCommand;
 import io.kestrel.cli.common.Output;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.RuleVersions;
+import io.kestrel.protocol.Rules;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -15,7 +18,7 @@ public final class RulesCommand extends ClusterCommand {
     @Parameters(paramLabel = "GROUP")
     private String group;
 
-    @Option(names = "--start", paramLabel = "VERSION", description = "Start this version, if every member knows it.")
+    @Option(names = "--start", paramLabel = "VERSION", description = "Start this version, if every node knows it.")
     private @Nullable Integer version;
 
     @Override
@@ -26,9 +29,17 @@ public final class RulesCommand extends ClusterCommand {
             System.out.println(group + " applies version " + version + " of its rules");
             return;
         }
+        Map<String, Rules> members = versions.byMember();
         try (Output out = new Output()) {
             out.row("node", "known", "started");
-            versions.byMember().forEach((member, rules) -> out.row(member, rules.known(), rules.started()));
+            members.forEach((member, rules) -> out.row(member, rules.known(), rules.started()));
+        }
+        int common = members.values().stream().mapToInt(Rules::known).min().orElseThrow();
+        if (members.values().stream().allMatch(rules -> rules.started() < common)) {
+            List<String> lacking = versions.readersLacking(common);
+            if (!lacking.isEmpty()) {
+                System.err.println(RuleVersions.waitsFor(common, lacking));
+            }
         }
     }
 }

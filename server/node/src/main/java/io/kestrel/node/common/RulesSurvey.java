@@ -1,5 +1,7 @@
 package io.kestrel.node.common;
 
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
@@ -9,9 +11,14 @@ import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.apply.MachineAdapter;
 import io.kestrel.stream.apply.Proposer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** A leader that knows newer rules than its log uses asks its members, and starts them once all know them. */
+/**
+ * A leader that knows newer rules than its log uses asks its members, and every node that reads what the group gives out. It starts the rules
+ * once all have said that they know them. One that does not answer may be of any release.
+ */
 public final class RulesSurvey {
     /** A release that lacks these cannot join, so they wait for no member. Under earlier ones a late copy could undo a setting. */
     private static final int KNOWN_TO_ALL = 4;
@@ -25,15 +32,21 @@ public final class RulesSurvey {
     /** Only this round's answers count, since a member may have gone back to its old release. */
     private final Map<Member, Integer> known = new HashMap<>();
 
+    private List<NodeConfig> readers;
+    private List<String> awaited = List.of();
     private boolean kept;
 
-    public RulesSurvey(
-            Platform platform, ReplicaView replica, MachineAdapter adapter, Proposer proposer, Survey survey) {
-        this.platform = platform;
-        this.replica = replica;
-        this.adapter = adapter;
-        this.proposer = proposer;
-        this.survey = survey;
+    public RulesSurvey(CommonParts node) {
+        platform = node.platform();
+        replica = node.replica();
+        adapter = node.adapter();
+        proposer = node.proposer();
+        survey = new Survey(platform, node.key());
+        readers = node.config().readersOfGroups();
+    }
+
+    public void onGrowth(ClusterConfig grown) {
+        readers = grown.readersOfGroups();
     }
 
     /** This node starts no newer rules. */
@@ -50,18 +63,34 @@ public final class RulesSurvey {
             survey.stop(nowNs);
             return;
         }
-        if (survey.poll(nowNs, replica.members())) {
+        List<Member> asked = Stream.concat(
+                        replica.members().stream(), readers.stream().map(NodeConfig::member))
+                .toList();
+        if (survey.poll(nowNs, asked)) {
+            sayWhoIsAwaited(asked, rules);
             known.clear();
-            replica.members().forEach(member -> ask(member, rules));
+            asked.forEach(member -> ask(member, rules));
         }
-        int common = replica.members().stream()
+        int common = asked.stream()
                 .mapToInt(member -> known.getOrDefault(member, Math.min(KNOWN_TO_ALL, rules.known())))
                 .min()
                 .orElse(0);
         if (common > rules.started() && replica.hasRoom()) {
-            platform.log("every member knows version " + common + " of the rules, so it starts");
+            platform.log("every node knows version " + common + " of the rules, so it starts");
             proposer.propose(new LogCommand.StartRules(common), applied -> {});
             known.clear();
+        }
+    }
+
+    private void sayWhoIsAwaited(List<Member> asked, Rules own) {
+        List<String> names = asked.stream()
+                .filter(member -> known.getOrDefault(member, 0) < own.known())
+                .map(Member::name)
+                .toList();
+        // Before the first round nobody has answered, not even this node.
+        if (!known.isEmpty() && !names.equals(awaited)) {
+            awaited = names;
+            platform.log("version " + own.known() + " of the rules waits for " + String.join(", ", names));
         }
     }
 

@@ -35,22 +35,27 @@ public final class NodePort implements Link.Listener {
     private final KnownRevocations revocations;
     private final KeyShares shares;
     private final OldCallers oldCallers;
+    private final OutdatedNodes outdated;
     private final Listener listener;
     private final Writer out = new Writer();
     private final Map<Link, CallerSession> sessions = new LinkedHashMap<>();
+    private int startedRules;
 
     public NodePort(
             Platform platform,
             PeerInbox peers,
             MachineAdapter adapter,
             KnownRevocations revocations,
+            OutdatedNodes outdated,
             Listener listener) {
         this.platform = platform;
         this.peers = peers;
         this.revocations = revocations;
         this.shares = new KeyShares(platform, adapter::appliedIndex);
         this.oldCallers = new OldCallers(adapter);
+        this.outdated = outdated;
         this.listener = listener;
+        adapter.onRules(this::onRules);
     }
 
     public Collection<CallerSession> sessions() {
@@ -75,7 +80,9 @@ public final class NodePort implements Link.Listener {
         if (!Rights.CALLERS.include(link.identity().scope())) {
             link.fail(new MalformedException("a " + link.identity().scope() + " key may not talk to a replica"));
         } else {
-            sessions.put(link, new CallerSession(link, out, shares));
+            CallerSession session = new CallerSession(link, out, shares);
+            sessions.put(link, session);
+            outdated.check(session, startedRules);
         }
     }
 
@@ -103,6 +110,11 @@ public final class NodePort implements Link.Listener {
         }
     }
 
+    private void onRules(int version) {
+        startedRules = version;
+        sessions.values().forEach(session -> outdated.check(session, version));
+    }
+
     private void handle(CallerSession session, DirectBuffer frame, long arrivedNs) {
         if (revocations.contains(session.link)) {
             session.closeAsRevoked();
@@ -114,7 +126,7 @@ public final class NodePort implements Link.Listener {
             refuse(session, message, objection);
             return;
         }
-        if (oldCallers.refuses(session, message, frame)) {
+        if (oldCallers.refuses(session, message)) {
             return;
         }
         if (session.scope().isInside() || !revocations.holdsUp(session.link.identity(), message, arrivedNs)) {
