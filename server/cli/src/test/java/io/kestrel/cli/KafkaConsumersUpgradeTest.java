@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.kestrel.kafka.KafkaBus;
 import io.kestrel.kafka.LocalKafka;
 import io.kestrel.operations.Cluster;
-import io.kestrel.platform.Link;
 import io.kestrel.protocol.BusCall;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,18 +40,13 @@ class KafkaConsumersUpgradeTest {
             startWithRisk(old, test, kafka);
             old.ok(test, Tapes.load(dir, 200, 1));
             Path consumer = Files.writeString(dir.resolve("Risk.java"), COMMITS_THE_FIRST);
-            Run.of(List.of(
-                            old.command().toString(),
-                            "java",
-                            consumer.toString(),
-                            Cluster.fileIn(test.dir()).toString()))
-                    .lines();
+            old.runProgram(consumer, Cluster.fileIn(test.dir()).toString()).lines();
             try (Cluster cluster = test.open();
                     var keyless = new KafkaBus(cluster.kafka(), List.of(RESULTS))) {
                 assertThat(catchThrowable(() -> keyless.register(RESULTS, "risk", Duration.ofSeconds(5))))
                         .hasMessageContaining("until its group is upgraded");
                 assertThat(catchThrowable(() -> cluster.bus().register(RESULTS, "new", Duration.ofSeconds(10))))
-                        .hasMessageContaining(Link.UPGRADE_STEP);
+                        .hasMessageContaining("matching-1-a has yet to be upgraded");
 
                 old.ok(test, "down");
                 test.ok("up");

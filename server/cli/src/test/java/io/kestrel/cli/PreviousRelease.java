@@ -76,6 +76,17 @@ final class PreviousRelease {
         return run(local, command).lines();
     }
 
+    /** Runs one source file on that release's library. */
+    Run runProgram(Path source, String argument) throws IOException {
+        return Run.of(List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "-cp",
+                jar().toString(),
+                source.toString(),
+                argument));
+    }
+
     /** Its jar, which is built if need be. */
     Path jar() throws IOException {
         Run.of(List.of(command().toString(), "--version")).lines();
