@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,6 +88,32 @@ class RotationTest {
                     .anyMatch(row -> row.matches("trade,19,1,.*,valid"))
                     .anyMatch(row -> row.matches("gateway,gateway-1,1,.*,valid"))
                     .contains("trade,1,1,,,not_revoked");
+        }
+    }
+
+    @Test
+    void aLedgerThatStartsWithoutOrderManagementServesNoRetiredRecoveryKey(@TempDir Path dir, @TempDir Path oldDir)
+            throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1");
+                TestCluster old = new TestCluster(oldDir)) {
+            local.ok("bundle oms-1-a --to " + oldDir);
+            Path own = dir.resolve("secrets/nodes/ledger-1.access");
+            String oldCheck = Files.readAllLines(own).get(1);
+            local.ok("rotate secret add");
+            local.ok("rotate secret use");
+            local.ok("down");
+            local.ok("up");
+            local.ok("rotate secret retire --scope all");
+            // As 0.5.0 left the file.
+            Files.writeString(own, oldCheck + "\n", StandardOpenOption.APPEND);
+
+            local.ok("down");
+            local.ok("start ledger-1");
+
+            local.awaitStatus(
+                    "the ledger", status -> status.node("ledger-1").role().equals("serving"));
+            assertThat(old.awaitStatus("any", status -> true).node("ledger-1").role())
+                    .isNotEqualTo("serving");
         }
     }
 

@@ -31,7 +31,7 @@ public final class NodeKeys implements KeyCheck, Credentials {
     private final NodeConfig node;
     private final Key own;
     private final Tls tls;
-    private final Supplier<List<Key>> recoveryChecks;
+    private final Supplier<Optional<Key>> recoveryCheck;
     private final @Nullable Supplier<Keys> secret;
     private volatile @Nullable Vouchers vouchers;
     private volatile Predicate<Identity> revoked = key -> false;
@@ -40,8 +40,8 @@ public final class NodeKeys implements KeyCheck, Credentials {
     public NodeKeys(Secrets secrets, NodeConfig node, Tls tls) throws IOException {
         this.tls = tls;
         this.node = node;
-        recoveryChecks = renewed(
-                List.of(secrets.ownKeys().fileOf(node)), () -> secrets.ownKeys().recoveryChecksOf(node));
+        recoveryCheck = renewed(
+                List.of(secrets.ownKeys().fileOf(node)), () -> secrets.ownKeys().recoveryCheckOf(node));
         Optional<Key> given = secrets.ownKeys().keyOf(node);
         if (given.isPresent()) {
             own = given.get();
@@ -90,11 +90,9 @@ public final class NodeKeys implements KeyCheck, Credentials {
         if (secret != null) {
             return secret.get().welcome(proof);
         }
-        for (Key check : recoveryChecks.get()) {
-            Optional<DirectBuffer> welcome = Proofs.welcomeIfOf(check, proof);
-            if (welcome.isPresent()) {
-                return CompletableFuture.completedFuture(welcome.get());
-            }
+        Optional<DirectBuffer> welcome = recoveryCheck.get().flatMap(check -> Proofs.welcomeIfOf(check, proof));
+        if (welcome.isPresent()) {
+            return CompletableFuture.completedFuture(welcome.get());
         }
         // Other callers are served only once this process has the revocations itself.
         boolean needsCurrent = node.group().equals(NodeConfig.API)

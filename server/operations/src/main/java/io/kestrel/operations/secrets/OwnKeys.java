@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * The files {@code nodes/NAME.access}, with which a process that is no replica needs no cluster secret. The first line is its key. The
- * others let it check the recovery key while no replica runs, and open no other process.
+ * next lets it check the same secret's recovery key while no replica runs, and opens no other process.
  */
 public final class OwnKeys {
     private final Secrets secrets;
@@ -58,16 +58,21 @@ public final class OwnKeys {
         return read(node).stream().findFirst();
     }
 
-    List<Key> recoveryChecksOf(NodeConfig node) throws IOException {
-        return read(node).stream().skip(1).toList();
+    /** Never of another secret than its own key, since it cannot know after a restart that one has been retired. */
+    Optional<Key> recoveryCheckOf(NodeConfig node) throws IOException {
+        List<Key> keys = read(node);
+        return keys.stream()
+                .skip(1)
+                .filter(check -> check.tag().equals(keys.get(0).tag()))
+                .findFirst();
     }
 
     /** Derives it from the secret in use. */
     public void issue(NodeConfig node, int serial) throws IOException {
         Keys keys = secrets.keys();
-        Stream<Key> lines = Stream.concat(
-                Stream.of(keys.issue(new Identity(scopeOf(node), node.name(), serial))),
-                keys.tags().stream().map(tag -> Proofs.boundTo(node.name(), keys.issue(Identity.RECOVERY, tag))));
+        Stream<Key> lines = Stream.of(
+                keys.issue(new Identity(scopeOf(node), node.name(), serial)),
+                Proofs.boundTo(node.name(), keys.issue(Identity.RECOVERY)));
         Files.createDirectories(fileOf(node).getParent());
         DurableFiles.write(
                 fileOf(node), lines.map(key -> Keys.format(key) + "\n").collect(Collectors.joining()));
