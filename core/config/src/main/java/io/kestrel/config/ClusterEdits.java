@@ -54,9 +54,10 @@ public final class ClusterEdits {
 
     /** The text of a file with another generation. */
     public static String withGeneration(String text, long generation) {
+        String plain = text.replace("\uFEFF", "");
         String line = "generation = " + generation;
         Matcher old = Pattern.compile("(?m)^[ \\t]*[\"']?generation[\"']?[ \\t]*=[^#\\r\\n]*")
-                .matcher(text);
-        return old.find() ? old.replaceFirst(line) : line + "\n" + text.replace("\uFEFF", "");
+                .matcher(plain);
+        return old.find() ? old.replaceFirst(line) : line + "\n" + plain;
     }
 }

@@ -67,6 +67,14 @@ class ClusterFileTest {
     }
 
     @Test
+    void aGenerationBehindAByteOrderMarkIsReplaced() {
+        String text = "\uFEFFgeneration = 2\n" + TEXT.replaceFirst("(?m)^generation.*\n", "");
+
+        assertThat(ClusterFile.parse(ClusterEdits.withGeneration(text, 3), FILE).generation())
+                .isEqualTo(3);
+    }
+
+    @Test
     void aLedgersArchiveIsReadAndWritten() {
         String ledger =
                 "[[node]]\nname = 'ledger-1'\ngroup = 'ledger'\naddress = '127.0.0.1:7003'\narchive_dir = 'old'\n";
