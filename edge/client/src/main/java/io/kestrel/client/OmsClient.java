@@ -7,6 +7,7 @@ import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.Directive;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,28 +134,29 @@ public final class OmsClient {
                     clearedBy.add(number);
                 }
             } catch (KestrelException e) {
-                return earlierPayment(
-                        transfer,
-                        new KestrelException(
-                                name + " did not clear the key: " + e.getMessage()
-                                        + "\nThis attempt moved nothing; kestrel history shows whether an earlier one did",
-                                e));
+                return earlierPayment(transfer, name, e);
             }
         }
         return call(new OmsCall.Admin(identity, transfer, 0, clearedBy), OmsReply.Done.class);
     }
 
     /** Releases before 0.3.0 paid keys that other groups will not clear, such as one key in each group. */
-    private OmsReply.Done earlierPayment(OmsChange.Transfer transfer, KestrelException otherwise) {
+    private OmsReply.Done earlierPayment(OmsChange.Transfer transfer, String other, KestrelException failure) {
+        String cause = other + " did not clear the key: " + failure.getMessage()
+                + "\nThis attempt moved nothing; kestrel history shows whether an earlier one did";
+        var uncertain = new KestrelException(cause, failure);
         try {
             OmsReply.Venue venue = venue();
             if (venue.rulesVersion() >= 4) {
                 return call(new OmsCall.Admin(identity, transfer, venue.group(), List.of()), OmsReply.Done.class);
             }
         } catch (KestrelException e) {
-            otherwise.addSuppressed(e);
+            if (e instanceof Refused && failure instanceof Refused) {
+                throw new Refused(cause);
+            }
+            uncertain.addSuppressed(e);
         }
-        throw otherwise;
+        throw uncertain;
     }
 
     /** Ends the days before this time for good. A read key is enough. */
@@ -212,6 +214,12 @@ public final class OmsClient {
     }
 
     private <R extends OmsReply> R call(OmsCall call, Class<R> replyType) {
+        // Encoding would turn each such half into "?", and so make one key of several.
+        if (call instanceof OmsCall.Admin admin
+                && admin.change() instanceof OmsChange.Transfer transfer
+                && !StandardCharsets.UTF_8.newEncoder().canEncode(transfer.key())) {
+            throw new IllegalArgumentException("a transfer's key has half of a character (a lone surrogate)");
+        }
         OmsReply reply =
                 OmsReply.CODEC.decode(group.call(call instanceof OmsCall.Query, OmsCall.CODEC.encode(call), timeout));
         if (reply instanceof OmsReply.Failed failed) {
