@@ -105,6 +105,11 @@ public record Bust(
         return trade;
     }
 
+    /** Why such a trade is not busted. It goes into the audit trail, and so is replicated state. */
+    public static String fromBeforeARestore(TradeId id) {
+        return "trade " + id + " is from before a restore, which may have undone it; correct it with transfers";
+    }
+
     public Side side(boolean buys) {
         return buys ? buyer : seller;
     }

@@ -145,6 +145,11 @@ public final class LoggedGroups {
         }
     }
 
+    /** Fails if a node that answers shows that the file has missed a restore. */
+    public void requireThisGeneration() throws IOException {
+        statusOfThisGeneration();
+    }
+
     private ClusterStatus statusOfThisGeneration() throws IOException {
         ClusterStatus status = cluster.status();
         if (status.generation() > config.generation()) {

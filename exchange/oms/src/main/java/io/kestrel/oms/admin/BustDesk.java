@@ -17,6 +17,7 @@ import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.Bust.Stage;
 import io.kestrel.protocol.Bust.Status;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsChange.Movement;
 import io.kestrel.protocol.Postings;
@@ -76,6 +77,9 @@ public final class BustDesk {
                 OmsChange.Transfer.OVERLOADED);
         Status earlier = state.busts.status(bust.id());
         refuseIf(earlier.hasBegun(), earlier.text());
+        refuseIf(
+                state.venue.hasRules6() && bust.id().generation() != Generations.of(state.accounts.reportsStart()),
+                Bust.fromBeforeARestore(bust.id()));
         Status vote = reserve(bust);
         refuseIf(!vote.hasBegun(), vote.text());
         matching.direct(bust.id().matchingGroup(), new Directive.BustVote(bust, vote));

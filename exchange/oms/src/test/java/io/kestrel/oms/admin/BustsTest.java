@@ -69,6 +69,18 @@ class BustsTest {
         assertThat(status(bust)).isEqualTo(Bust.Status.DONE);
     }
 
+    @Test
+    void aTradeFromBeforeARestoreIsNotBustedWhateverTheCallerBelieves() {
+        Bust bust = trade(2, 1_000, true);
+        List<OmsReply.Balance> before = held();
+        oms(1).machine.startGeneration(2);
+
+        assertThat(ask(bust)).contains("from before a restore");
+
+        finish();
+        assertThat(held()).isEqualTo(before);
+    }
+
     /** A survivor is admitted only with every vote that matching has had, and with every receipt that matching has trimmed. */
     @ParameterizedTest
     @CsvSource({"1, 0", "1, 1", "1, 2", "1, 3", "1, 4", "2, 0", "2, 1", "2, 2", "2, 3", "2, 4"})

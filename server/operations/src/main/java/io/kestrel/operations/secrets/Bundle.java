@@ -2,10 +2,12 @@ package io.kestrel.operations.secrets;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterFile;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.DurableFiles;
+import io.kestrel.operations.LoggedGroups;
 import io.kestrel.platform.real.disk.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +25,9 @@ public final class Bundle {
     private final Secrets secrets;
     private final List<NodeConfig> nodes;
 
-    public Bundle(Cluster cluster, List<NodeConfig> nodes) {
+    /** Fails if the file has missed a restore, since no replica would start with it. */
+    public Bundle(Cluster cluster, List<NodeConfig> nodes) throws IOException {
+        new LoggedGroups(cluster).requireThisGeneration();
         this.cluster = cluster;
         this.secrets = cluster.secrets();
         this.nodes = nodes;
@@ -55,9 +59,8 @@ public final class Bundle {
         if (Files.exists(there.folder()) && Files.isSameFile(there.folder(), secrets.folder())) {
             throw new IllegalArgumentException(folder + " is the cluster's own folder; name another");
         }
-        if (Files.exists(file)
-                && !ClusterFile.read(file).id().equals(cluster.config().id())) {
-            throw new IllegalArgumentException(file + " is of another cluster");
+        if (Files.exists(file)) {
+            requireNotNewer(file);
         }
         if (there.hasSecret() && !holdsSecret()) {
             throw new IllegalArgumentException(
@@ -85,6 +88,19 @@ public final class Bundle {
         }
         DurableFiles.write(file, clusterFile());
         return Stream.concat(texts.keySet().stream(), Stream.of(file)).toList();
+    }
+
+    private void requireNotNewer(Path file) throws IOException {
+        ClusterConfig theirs = ClusterFile.read(file);
+        ClusterConfig own = cluster.config();
+        if (!theirs.id().equals(own.id())) {
+            throw new IllegalArgumentException(file + " is of another cluster");
+        }
+        if (theirs.generation() > own.generation()
+                || theirs.sites().moves().size() > own.sites().moves().size()) {
+            throw new IllegalArgumentException(file + " is of generation " + theirs.generation()
+                    + ", and from after a restore or a move that this file has missed; copy the current file here");
+        }
     }
 
     /** Whether the node was bundled into this file's folder, and has not moved since. */

@@ -58,6 +58,7 @@ public final class Holders {
 
     /** {@code fault} says what is wrong with a node and what to do about it, or nothing. */
     void require(BiFunction<NodeConfig, Credentials.Summary, String> fault) throws IOException {
+        new LoggedGroups(cluster).requireThisGeneration();
         new LoggedGroups(cluster).requireInFile();
         List<String> faults = new ArrayList<>();
         if (!Await.until(NOTICING, () -> {

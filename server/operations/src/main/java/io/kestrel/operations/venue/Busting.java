@@ -6,6 +6,7 @@ import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.ledger.record.TradeSearch;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.LoggedGroups;
 import io.kestrel.operations.RuleVersions;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.Bust;
@@ -24,6 +25,7 @@ public final class Busting {
     /** Returns whether the trade had been busted before. A refusal is an {@link OmsClient.Refused}, and leaves nothing reserved. */
     public static boolean bust(Cluster cluster, RecordSource record, TradeId id, Duration patience) throws IOException {
         RuleVersions.requireFifthEverywhere(cluster);
+        new LoggedGroups(cluster).requireThisGeneration();
         Venue venue = cluster.venue().within(patience);
         Trade trade = TradeSearch.find(record, venue.groups().size(), id)
                 .orElseThrow(() -> new IllegalArgumentException("no ledger that answers has posted a trade " + id));
@@ -47,8 +49,7 @@ public final class Busting {
             return false;
         }
         if (id.generation() != generation) {
-            throw new OmsClient.Refused(
-                    "trade " + id + " is from before a restore, which may have undone it; correct it with transfers");
+            throw new OmsClient.Refused(Bust.fromBeforeARestore(id));
         }
         return true;
     }
