@@ -213,6 +213,10 @@ public sealed interface OmsCall {
     @Tag(142)
     record GetBust(TradeId id) implements Query {}
 
+    /** From this instrument on, where 0 is the venue. Answered with {@link OmsReply.SettingsPage}, once the sixth rules have started. */
+    @Tag(160)
+    record GetSettings(int fromInstrument) implements Query {}
+
     /** Answered with {@link OmsReply.OpenOrders}. */
     @Tag(19)
     record GetOpenOrders(int account, long afterRequest) implements Query {}

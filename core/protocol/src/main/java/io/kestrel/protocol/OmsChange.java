@@ -6,8 +6,8 @@ import java.util.Optional;
 
 /**
  * What an operator may change in an order-management group, sent inside {@link OmsCall.Admin}. Each is idempotent, and
- * is applied wholly or not at all. Changes that name accounts go to the group that holds them; the others go to every
- * group.
+ * is applied wholly or not at all. Changes that name accounts go to the group that holds them, and changes of
+ * {@link Settings} to the first group. The others go to every group.
  */
 public sealed interface OmsChange {
     /** The most items in the list of one change. */
@@ -60,10 +60,19 @@ public sealed interface OmsChange {
      * Instrument 0 is the venue. The group admits requests by the new state at once, and asks matching for it.
      *
      * @param admissionFirst a restriction does not go to matching until {@link OmsCall.RestrictBooks}
+     * @param finishesAlone and if that does not come in good time, the group goes on without it
      */
     @Tag(5)
     record SetTrading(
-            int instrument, TradingState state, @Since(5) boolean admissionFirst) implements OmsChange {
+            int instrument,
+            TradingState state,
+            @Since(5) boolean admissionFirst,
+            @Since(6) boolean finishesAlone)
+            implements OmsChange {
+        public SetTrading(int instrument, TradingState state, boolean admissionFirst) {
+            this(instrument, state, admissionFirst, false);
+        }
+
         public SetTrading(int instrument, TradingState state) {
             this(instrument, state, false);
         }
@@ -104,9 +113,19 @@ public sealed interface OmsChange {
     /**
      * Gives a group assets and instruments exactly as the first group has them. Groups that each worked out the units
      * for themselves could differ, if they heard of listings in different orders.
+     *
+     * @param restrictions the states of those that are not open. Each holds until matching has told the group a state
      */
     @Tag(11)
-    record CopyListings(List<Asset> assets, List<Change.Listed> listings) implements OmsChange {}
+    record CopyListings(
+            List<Asset> assets, List<Change.Listed> listings, @Since(6) List<Restriction> restrictions)
+            implements OmsChange {
+        public CopyListings(List<Asset> assets, List<Change.Listed> listings) {
+            this(assets, listings, List.of());
+        }
+    }
+
+    record Restriction(int instrument, TradingState state) {}
 
     /** Ends the group's alarms, unless more results have contradicted its orders than the operator saw. */
     @Tag(12)
@@ -121,13 +140,16 @@ public sealed interface OmsChange {
     @Tag(140)
     record SetFees(int account, List<FeeRates> rates) implements OmsChange, SinceRules5 {}
 
-    /** A setting of one listed instrument. Every group keeps it, and the first group tells matching. */
+    /** A setting of one listed instrument. The first group decides it: see {@link Settings}. */
     sealed interface OfMarket extends OmsChange, SinceRules5 {
         int instrument();
 
-        /** Whether a listing shows this change, as far as it can. */
         default boolean holdsIn(OmsReply.Listing listing) {
-            MarketRules rules = listing.rules();
+            return holdsIn(listing.rules());
+        }
+
+        /** Whether an instrument's rules show this change, as far as they can. */
+        default boolean holdsIn(MarketRules rules) {
             return !(this instanceof SetSizes sizes && !sizes.sizes().equals(rules.sizes()))
                     && !(this instanceof SetBand band && band.bps() != rules.bandBps())
                     && !(this instanceof SetPhase phase && phase.phase() != rules.phase())
@@ -182,10 +204,41 @@ public sealed interface OmsChange {
     @Tag(148)
     record BustTrade(Bust bust) implements OmsChange, SinceRules5 {}
 
+    /** Gives a group the first group's settings sooner than matching does. It keeps any of its own that are newer. */
+    @Tag(160)
+    record CopySettings(List<Settings> settings) implements OmsChange, SinceRules6 {}
+
+    /** Gives an instrument a phase and opens it, in one step. Only for the first group. */
+    @Tag(161)
+    record Open(int instrument, Phase phase) implements OmsChange, SinceRules6 {}
+
+    /**
+     * Delists an instrument and lists its symbol under the next unused number, with its settings, in one step. The successor is open if
+     * the instrument was, and otherwise halted. Only for the first group.
+     */
+    @Tag(162)
+    record Relist(int instrument, String tick, String lot) implements OmsChange, SinceRules6 {}
+
+    /**
+     * Gives books their last prices from the record, since rules before the fifth kept none. A book that has one keeps it. Only for the
+     * first group.
+     *
+     * @param more whether another such change is to follow
+     */
+    @Tag(163)
+    record SeedLastPrices(List<LastPrice> prices, boolean more) implements OmsChange, SinceRules6 {}
+
+    /** In ticks. */
+    record LastPrice(int instrument, long price) {}
+
     /** The same for changes that overwrite each other, and empty for one that only adds. Machines store its fingerprint. */
     default Optional<String> setting() {
         if (this instanceof SetTrading trading) {
             return Optional.of("trading " + trading.instrument());
+        } else if (this instanceof Open open) {
+            return Optional.of("trading " + open.instrument());
+        } else if (this instanceof Relist relist) {
+            return Optional.of("delist " + relist.instrument());
         } else if (this instanceof StopAccount stop) {
             return Optional.of("stop " + stop.account());
         } else if (this instanceof SetLimits limits) {
@@ -216,6 +269,8 @@ public sealed interface OmsChange {
                 || this instanceof ListClosed
                 || this instanceof ListInstruments
                 || this instanceof CopyListings
+                || this instanceof CopySettings
+                || this instanceof SeedLastPrices
                 || this instanceof AddAsset
                 || this instanceof AddAccounts
                 || this instanceof Revoke

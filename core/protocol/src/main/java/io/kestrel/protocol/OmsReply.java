@@ -120,6 +120,14 @@ public sealed interface OmsReply {
     @Tag(140)
     record Fees(FeeRates rates, boolean own) implements OmsReply {}
 
+    /**
+     * By instrument, the settings that have ever been changed.
+     *
+     * @param wantsLastPrices the group awaits an {@link OmsChange.SeedLastPrices}
+     */
+    @Tag(160)
+    record SettingsPage(List<Settings> settings, boolean more, boolean wantsLastPrices) implements OmsReply {}
+
     /** The account's last numbers as of a place in the reports stream, unless the outcome refuses the key. */
     @Tag(141)
     record Watch(Outcome outcome, long lastRequest, long lastReport, long streamId) implements OmsReply {}

@@ -169,6 +169,7 @@ public final class Rights {
         }
         if (call instanceof OmsCall.GetConsumers
                 || call instanceof OmsCall.GetBust
+                || call instanceof OmsCall.GetSettings
                 || call instanceof OmsCall.GetTotals
                 || call instanceof OmsCall.GetAuditTrail) {
             return READERS;

@@ -1,5 +1,6 @@
 package io.kestrel.matching;
 
+import io.kestrel.protocol.Settings;
 import io.kestrel.matching.book.Batch;
 import io.kestrel.matching.book.BookTuning;
 import io.kestrel.matching.book.Item;
@@ -64,6 +65,7 @@ public final class MatchingMachine implements Machine {
     private final int sliceOrders;
     private final ReceiptWriter receipts;
     private final BookStates states;
+    private final KeptSettings settings;
     private final Silences silences;
     /** By order-management group, whether a {@link MatchingCall.Meet} has named it. */
     private final LongArray met;
@@ -87,7 +89,7 @@ public final class MatchingMachine implements Machine {
     }
 
     MatchingMachine(int group, Outboxes outboxes, BookTuning tuning) {
-        memory.since(LAYOUT_OF_RULES_6);
+        settings = new KeptSettings(memory.since(LAYOUT_OF_RULES_6));
         Memory sinceRules5 = memory.since(LAYOUT_OF_RULES_5);
         states = new BookStates(sinceRules5);
         silences = new Silences(sinceRules5);
@@ -192,6 +194,9 @@ public final class MatchingMachine implements Machine {
         } else if (directive instanceof Directive.BustVote vote) {
             relay(vote.bust(), vote.status());
         } else if (directive instanceof Directive.Restrict wish) {
+            if (ruleBook.hasRules6()) {
+                passOnSettings(wish);
+            }
             answer(wish.instrument(), wish.place(), states.restrict(wish, omsGroup, sequence));
         } else if (directive instanceof Directive.Protect protect) {
             pull.protect(protect);
@@ -219,6 +224,26 @@ public final class MatchingMachine implements Machine {
         }
     }
 
+    private void passOnSettings(Directive.Restrict wish) {
+        for (Settings latest : wish.settings()) {
+            settings.keep(latest);
+            knownGroups().filter(other -> other != 1).forEach(other -> tell(other, latest));
+        }
+        if (wish.onlyAsks() && wish.settings().isEmpty()) {
+            tellAllSettings(omsGroup);
+        }
+    }
+
+    private void tellAllSettings(int receiver) {
+        if (receiver != 1) {
+            settings.all().forEach(kept -> tell(receiver, kept));
+        }
+    }
+
+    private void tell(int receiver, Settings kept) {
+        tell(receiver, states.describe(kept.instrument(), 0).with(kept));
+    }
+
     private void answer(int instrument, long place, boolean changed) {
         tell(omsGroup, states.describe(instrument, place));
         if (changed) {
@@ -236,13 +261,15 @@ public final class MatchingMachine implements Machine {
         return addresser.hasHeardFrom(other) || met.get(other) != 0;
     }
 
-    /** Whether a state has changed without this order-management group being told, so that the leader must log a {@link MatchingCall.Meet}. */
+    /** Whether a state or a setting has changed without this order-management group being told, so that the leader must log a {@link MatchingCall.Meet}. */
     public boolean hasLeftOut(int other) {
-        return !knows(other) && states.hasEverChanged();
+        return !knows(other) && (states.hasEverChanged() || !settings.isEmpty());
     }
 
     private void catchUp(int other) {
         if (hasLeftOut(other)) {
+            // First, so that no book is shown as open in a phase that it has left.
+            tellAllSettings(other);
             states.setByOthers(other).forEach(instrument -> tell(other, states.describe(instrument, 0)));
         }
     }
@@ -364,10 +391,15 @@ public final class MatchingMachine implements Machine {
     @Override
     public void startRules(int version, long timeMs) {
         boolean hadRules5 = ruleBook.hasRules5();
+        boolean hadRules6 = ruleBook.hasRules6();
         ruleBook.start(version);
         if (ruleBook.hasRules5() && !hadRules5) {
             entryTimeMs = timeMs;
             knownGroups().forEach(known -> tell(known, new Notice.Started()));
+        } else if (ruleBook.hasRules6() && !hadRules6 && knows(1)) {
+            // Its receipt shows the rules, whereupon the first group sends the settings that were passed over.
+            entryTimeMs = timeMs;
+            tell(1, states.describe(0, 0));
         }
         if (ruleBook.hasRules6()) {
             memory.startLayout(LAYOUT_OF_RULES_6);

@@ -29,7 +29,7 @@ final class ReceiptWriter {
     }
 
     void tell(int omsGroup, Notice notice, long nextSequence, long timeMs) {
-        Notice.CODEC.write(notice, begin(omsGroup, nextSequence, 0, timeMs));
+        Notice.CODEC.write(notice, begin(omsGroup, nextSequence, 0, timeMs), ruleBook.started());
         to(omsGroup).end();
     }
 

@@ -6,6 +6,7 @@ import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.protocol.TimeInForce.POST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.matching.book.RulesVersion;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Position;
@@ -215,8 +216,8 @@ class MatchingMachineTest {
         venue.machine.onBlock("orders-2-1", Venue.block(List.of(buy(1, GTC, 1, 1), buy(1, GTC, 1, 1))), 0);
         venue.machine.onBlock("orders-17-1", Venue.block(List.of(buy(2, GTC, 1, 1))), 0);
 
-        assertThat(venue.drain("receipts-1-2", Receipt.CODEC::read)).containsExactly(new Receipt(2, 1, 2, 0, 5));
-        assertThat(venue.drain("receipts-1-17", Receipt.CODEC::read)).containsExactly(new Receipt(17, 3, 1, 0, 5));
+        assertThat(venue.drain("receipts-1-2", Receipt.CODEC::read)).containsExactly(new Receipt(2, 1, 2, 0, RulesVersion.KNOWN));
+        assertThat(venue.drain("receipts-1-17", Receipt.CODEC::read)).containsExactly(new Receipt(17, 3, 1, 0, RulesVersion.KNOWN));
         assertThat(Stream.of("orders-17-1", "orders-1-11", "orders-x-1", "results-1")
                         .filter(venue.machine::receives))
                 .containsExactly("orders-17-1");
@@ -239,7 +240,7 @@ class MatchingMachineTest {
 
         assertThat(venue.drain("receipts-1-1", Receipt.CODEC::read))
                 .filteredOn(receipt -> receipt.count() > 0)
-                .containsExactly(new Receipt(1, 1, 50_000, 0, 5));
+                .containsExactly(new Receipt(1, 1, 50_000, 0, RulesVersion.KNOWN));
         assertThat(venue.drain("results-1", message -> new Result().read(message)))
                 .filteredOn(result -> result.kind == Result.Kind.FILL)
                 .isNotEmpty()

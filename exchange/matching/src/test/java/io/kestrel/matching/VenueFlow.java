@@ -77,6 +77,7 @@ final class VenueFlow {
             request.instrument = target.instrument;
             request.target = target.number;
             request.price = request.action == Action.AMEND && random.nextBoolean() ? target.price : request.price;
+            request.tif = request.action == Action.AMEND && number % 4 == 0 ? TimeInForce.POST : request.tif;
         }
         if (request.entersOrder()) {
             giveTerms(request);

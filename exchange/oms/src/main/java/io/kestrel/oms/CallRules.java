@@ -79,6 +79,10 @@ final class CallRules {
             items = list.instruments().size();
         } else if (change instanceof OmsChange.CopyListings copy) {
             items = copy.assets().size() + copy.listings().size();
+        } else if (change instanceof OmsChange.CopySettings copy) {
+            items = copy.settings().size();
+        } else if (change instanceof OmsChange.SeedLastPrices seed) {
+            items = seed.prices().size();
         }
         return items > OmsChange.MAX_ITEMS
                 ? "a change has " + items + " items, and the limit is " + OmsChange.MAX_ITEMS

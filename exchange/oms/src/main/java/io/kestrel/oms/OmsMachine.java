@@ -1,5 +1,7 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.SinceRules6;
+import io.kestrel.protocol.Settings;
 import io.kestrel.oms.admin.Administration;
 import io.kestrel.oms.admin.BustDesk;
 import io.kestrel.oms.admin.ListingDraft;
@@ -91,7 +93,7 @@ public final class OmsMachine implements Machine {
         Reporter reporter = new Reporter(state, outboxes.named(Streams.reports(group)));
         matching = new MatchingLink(group, state, outboxes);
         record = new RecordParts(state, outboxes.named(Streams.requests(group)));
-        receipts = new Receipts(group, state, reporter, record, matching, this::onBustStep);
+        receipts = new Receipts(group, state, reporter, record, matching, this::onBustStep, this::onSettings);
         Outbox trades = outboxes.named(Streams.trades(group));
         ChangeWriter changes = new ChangeWriter(state, outboxes.named(Streams.changes(group)), trades);
         sessions = new Logins(state, matching, reporter, changes);
@@ -117,9 +119,9 @@ public final class OmsMachine implements Machine {
         return state.venue.pressure(matchingGroup);
     }
 
-    /** Whether a gateway holds a lease or a census is under way. Those end only if an {@link OmsCall.Tick} comes now and then. */
+    /** Whether a gateway holds a lease, or a census or a halt is under way. Those end only if an {@link OmsCall.Tick} comes now and then. */
     public boolean needsTicks() {
-        return leases.count() > 0 || record.isCounting();
+        return leases.count() > 0 || record.isCounting() || matching.states.needsTicks();
     }
 
     /** The ledgers have the requests stream through this ID. */
@@ -253,6 +255,10 @@ public final class OmsMachine implements Machine {
         busts.onStep(step, timeMs);
     }
 
+    private void onSettings(Settings settings, long timeMs) {
+        administration.onSettings(settings, timeMs);
+    }
+
     private static boolean isInput(String stream) {
         return INPUT.matcher(stream).matches() && Streams.source(stream) <= Instrument.MAX_MATCHING_GROUP;
     }
@@ -296,6 +302,9 @@ public final class OmsMachine implements Machine {
         }
         if (call instanceof OmsCall.Admin admin && needsRules5(admin.change()) && !state.venue.hasRules5()) {
             return "this change needs version 5 of the rules; finish the upgrade first";
+        }
+        if (call instanceof OmsCall.Admin admin && admin.change() instanceof SinceRules6 && !state.venue.hasRules6()) {
+            return "this change needs version 6 of the rules; finish the upgrade first";
         }
         return isRevoked(caller) ? "this key is revoked" : CallRules.objection(caller, query, call);
     }
@@ -350,6 +359,7 @@ public final class OmsMachine implements Machine {
             if (state.venue.hasRules4()) {
                 sessions.onTick(tick);
             }
+            matching.states.onTick(timeMs);
         } else if (call instanceof OmsCall.KeepConsumers keep) {
             if (state.venue.hasRules4()) {
                 reply = state.busConsumers.keep(keep, state.venue.hasRules5());
@@ -412,6 +422,10 @@ public final class OmsMachine implements Machine {
             state.capacities.onNewRules();
             matching.startRules5(before);
             record.noticeLife(timeMs);
+        }
+        if (before < 6 && version >= 6) {
+            matching.settings.startRules6(
+                    before, state.venue.matchingGroups().stream().anyMatch(each -> settledThrough(each) > 0));
         }
     }
 

@@ -97,6 +97,8 @@ final class Queries {
                     : unknown(get.account());
         } else if (query instanceof OmsCall.GetBust get) {
             return new OmsReply.BustStatus(state.busts.status(get.id()));
+        } else if (query instanceof OmsCall.GetSettings get) {
+            return state.settings.page(get.fromInstrument(), PAGE_ITEMS);
         } else if (query instanceof OmsCall.GetWatch get) {
             return watch(get);
         } else if (query instanceof OmsCall.GetNumbers get) {

@@ -158,7 +158,8 @@ class MarketsTest {
         two.sell(1, 105, 1);
         exchange.drain();
         set(new OmsChange.SetTrading(0, TradingState.HALTED));
-        set(new OmsChange.SetPhase(1, Phase.CONTINUOUS));
+        oms(1).apply(new OmsChange.SetPhase(1, Phase.CONTINUOUS));
+        exchange.drain();
         assertThat(oms(2).trades()).isEmpty();
         set(new OmsChange.SetTrading(0, TradingState.OPEN));
 

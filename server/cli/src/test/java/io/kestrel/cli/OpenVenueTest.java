@@ -152,11 +152,10 @@ class OpenVenueTest {
             copy.expect("150=F 55=ETH-USD 31=3010.00 32=0.500 37=1-3");
             copy.expect("150=F 55=ETH-USD 31=3010.00 32=0.100 37=1-3");
             assertThat(List.of(
-                            states.take(), states.take(), states.take(), states.take(), states.take(), states.take()))
+                            states.take(), states.take(), states.take(), states.take(), states.take()))
                     .containsExactly(
                             "12 HALTED CONTINUOUS",
                             "13 HALTED CONTINUOUS",
-                            "12 HALTED AUCTION",
                             "12 OPEN AUCTION",
                             "13 OPEN CONTINUOUS",
                             "12 OPEN CONTINUOUS");

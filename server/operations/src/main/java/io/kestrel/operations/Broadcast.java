@@ -1,5 +1,7 @@
 package io.kestrel.operations;
 
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Phase;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.client.Waiting;
@@ -40,30 +42,108 @@ public final class Broadcast {
         if (change instanceof SetTrading trading) {
             if (trading.state() == TradingState.OPEN || !restrict(trading)) {
                 atOnce(1, first -> begin(first, trading, first.venue()));
-                followFirst(trading, first -> stateIn(first, trading) == trading.state());
+                finishEasing(trading);
             }
             awaitCaches();
         } else if (change instanceof OmsChange.SetLimits limits && limits.account() == 0) {
             atOnce(1, first -> first.change(limits));
-            followFirst(limits, first -> {
+            spread(limits, first -> {
                 OmsReply.Venue venue = first.venue();
                 return limits.equals(new OmsChange.SetLimits(0, venue.ordersPerSecond(), venue.openOrdersLimit()));
             });
         } else if (change instanceof OmsChange.OfMarket market) {
             atOnce(1, first -> first.change(market));
             if (!(market instanceof OmsChange.ClearBook)) {
-                followFirst(market, first -> market.holdsIn(first.listing(market.instrument())));
+                spread(market, first -> market.holdsIn(first.listing(market.instrument())));
             }
             atOnce(1, first -> first.awaitMatching(market.instrument()));
         } else if (change instanceof OmsChange.ReportTransfers report) {
             atOnce(1, first -> first.change(report));
-            followFirst(report, first -> first.venue().reportsTransfers() == report.on());
+            spread(report, first -> first.venue().reportsTransfers() == report.on());
         } else if (change instanceof OmsChange.SetFees fees) {
             atOnce(1, first -> first.change(fees));
-            followFirst(fees, first -> fees.rates().contains(first.fees(0).rates()));
+            spread(fees, first -> fees.rates().contains(first.fees(0).rates()));
+        } else if (change instanceof OmsChange.Open open) {
+            // Another group's resume must not reach the book ahead of the phase.
+            atOnce(1, first -> {
+                first.change(open);
+                first.awaitMatching(open.instrument());
+            });
+            finishEasing(new SetTrading(open.instrument(), TradingState.OPEN));
+            awaitCaches();
+        } else if (change instanceof OmsChange.Relist relist) {
+            atOnce(1, first -> {
+                first.change(relist);
+                first.awaitMatching(relist.instrument());
+            });
+            copyMarket();
         } else {
             atOnce(groups.size(), group -> group.change(change));
         }
+    }
+
+    /** Lets an instrument's orders in, once it is in this phase. */
+    public void open(int instrument, Phase phase) {
+        if (GroupSettings.hasVersions(groups.get(0))) {
+            send(new OmsChange.Open(instrument, phase));
+            return;
+        }
+        if (groups.stream().anyMatch(group -> group.listing(instrument).rules().phase() != phase)) {
+            send(new OmsChange.SetPhase(instrument, phase));
+        }
+        send(new SetTrading(instrument, TradingState.OPEN));
+    }
+
+    /** A closed one is halted in matching before any group but the first knows of it. One that is listed already keeps its state. */
+    public void list(Instrument instrument, boolean closed) {
+        OmsClient first = groups.get(0);
+        if (closed) {
+            first.change(new OmsChange.ListClosed(instrument));
+            first.awaitMatching(instrument.id());
+        } else {
+            first.change(new OmsChange.ListInstruments(List.of(instrument)));
+        }
+        copyMarket();
+        // Under older rules, a copy of a listing has no state.
+        if (closed
+                && !groups.stream().allMatch(GroupSettings::hasVersions)
+                && first.listing(instrument.id()).ownState() == TradingState.HALTED) {
+            send(new SetTrading(instrument.id(), TradingState.HALTED));
+        }
+    }
+
+    /** Gives the other groups what they lack of the first group's assets, instruments and settings. */
+    public void copyMarket() {
+        inOthers(group -> GroupListings.copy(groups.get(0), group));
+    }
+
+    /** Every group asks for the state too, behind any halt that waits in it, so that none can land afterwards. */
+    private void finishEasing(SetTrading trading) {
+        atOnce(groups.size(), group -> {
+            if (group.equals(groups.get(0))) {
+                group.finish(trading);
+            } else {
+                GroupSettings.copy(groups.get(0), group);
+                followFirst(group, trading, first -> stateIn(first, trading) == trading.state());
+            }
+        });
+    }
+
+    /** For a setting that the first group has taken. A group under older rules must be sent the change itself. */
+    private void spread(OmsChange change, Predicate<OmsClient> stillHolds) {
+        inOthers(group -> {
+            if (!GroupSettings.copy(groups.get(0), group)) {
+                followFirst(group, change, stillHolds);
+            }
+        });
+    }
+
+    private void inOthers(Consumer<OmsClient> step) {
+        atOnce(groups.size(), group -> {
+            if (!group.equals(groups.get(0))) {
+                step.accept(group);
+            }
+        });
     }
 
     /**
@@ -93,7 +173,7 @@ public final class Broadcast {
     }
 
     private static void begin(OmsClient group, SetTrading trading, OmsReply.Venue seen) {
-        group.change(new SetTrading(trading.instrument(), trading.state(), true), seen);
+        group.change(new SetTrading(trading.instrument(), trading.state(), true, true), seen);
         group.drain(trading, DRAIN);
     }
 
@@ -110,20 +190,12 @@ public final class Broadcast {
      * For what {@code Newcomers} copies from the first group, which must have it by now. Like it, this reads a group, then the first, and writes only if the
      * group has not changed since. So whichever of the two comes last has the first group's latest value.
      */
-    private void followFirst(OmsChange change, Predicate<OmsClient> stillHolds) {
-        atOnce(groups.size(), group -> {
-            if (group.equals(groups.get(0))) {
-                if (change instanceof SetTrading trading) {
-                    group.finish(trading);
-                }
-                return;
-            }
-            OmsReply.Venue seen = group.venue();
-            if (!stillHolds.test(groups.get(0))) {
-                throw new KestrelException(OmsChange.OVERTAKEN);
-            }
-            group.change(change, seen);
-        });
+    private void followFirst(OmsClient group, OmsChange change, Predicate<OmsClient> stillHolds) {
+        OmsReply.Venue seen = group.venue();
+        if (!stillHolds.test(groups.get(0))) {
+            throw new KestrelException(OmsChange.OVERTAKEN);
+        }
+        group.change(change, seen);
     }
 
     /** A group that had yet to hear of the others' part in this change would have its next one refused. */

@@ -1,5 +1,8 @@
 package io.kestrel.operations;
 
+import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.MarketRules;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.client.OmsClient;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change.Listed;
@@ -47,16 +50,35 @@ public record GroupListings(List<Asset> assets, List<Listed> listings) {
                 .map(item -> "one group has " + byId.get(id.apply(item)) + ", and another " + item);
     }
 
-    /** Gives another group whatever it lacks of this. */
-    void copyTo(OmsClient group) {
+    /** Gives another group whatever it lacks of the first group's, so that no instrument is there without its settings and state. */
+    static void copy(OmsClient first, OmsClient group) {
         GroupListings theirs = of(group);
-        inBatches(less(assets, theirs.assets), some -> group.change(new OmsChange.CopyListings(some, List.of())));
         Set<Integer> listed = theirs.listedIds();
-        inBatches(
+        List<OmsReply.Listing> missing = Venue.instrumentsOf(first).stream()
+                .filter(listing -> !listed.contains(listing.instrument().id()))
+                .toList();
+        inBatches(less(first.assets(), theirs.assets), some -> group.change(new OmsChange.CopyListings(some, List.of())));
+        GroupSettings.copy(first, group);
+        // The other group's orders must not reach a book ahead of its band, phase or halt.
+        missing.stream()
+                .filter(listing -> listing.ownState() != TradingState.OPEN || !listing.rules().equals(MarketRules.NONE))
+                .map(OmsReply.Listing::instrument)
+                .collect(Collectors.toMap(Instrument::matchingGroup, Instrument::id, Math::min))
+                .values()
+                .forEach(first::awaitMatching);
+        inBatches(missing, some -> group.change(copyOf(some)));
+    }
+
+    private static OmsChange copyOf(List<OmsReply.Listing> listings) {
+        return new OmsChange.CopyListings(
+                List.of(),
                 listings.stream()
-                        .filter(listing -> !listed.contains(listing.instrument().id()))
+                        .map(listing -> new Listed(listing.instrument(), listing.terms()))
                         .toList(),
-                some -> group.change(new OmsChange.CopyListings(List.of(), some)));
+                listings.stream()
+                        .filter(listing -> listing.ownState() != TradingState.OPEN)
+                        .map(listing -> new OmsChange.Restriction(listing.instrument().id(), listing.ownState()))
+                        .toList());
     }
 
     /**

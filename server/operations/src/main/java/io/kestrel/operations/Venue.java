@@ -1,5 +1,7 @@
 package io.kestrel.operations;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
@@ -123,34 +125,30 @@ public final class Venue {
 
     /** Lets an instrument's orders in, once it is in this phase. */
     public void open(int instrument, Phase phase) {
-        if (groups.stream().anyMatch(group -> group.listing(instrument).rules().phase() != phase)) {
-            changeEverywhere(new OmsChange.SetPhase(instrument, phase));
-        }
-        changeEverywhere(new OmsChange.SetTrading(instrument, TradingState.OPEN));
+        logged.requireInFile();
+        new Broadcast(groups, CALLS).open(instrument, phase);
     }
 
     public void list(Instrument instrument) {
-        requireListable(instrument);
-        groups.get(0).change(new OmsChange.ListInstruments(List.of(instrument)));
-        copyMarket();
+        list(instrument, false);
     }
 
     public void list(Instrument instrument, boolean closed) {
-        if (closed) {
-            listClosed(new OmsChange.ListClosed(instrument));
-        } else {
-            list(instrument);
-        }
+        requireListable(instrument);
+        new Broadcast(groups, CALLS).list(instrument, closed);
     }
 
-    /** It is halted in matching before any group but the first knows of it, so nothing trades in between. Only the first gets the settings. */
-    public void listClosed(OmsChange.ListClosed closed) {
-        requireListable(closed.instrument());
-        OmsChange.SetTrading halt = new OmsChange.SetTrading(closed.instrument().id(), TradingState.HALTED);
-        groups.get(0).change(closed);
-        groups.get(0).finish(halt);
-        copyMarket();
-        changeEverywhere(halt);
+    /** Changes a symbol's tick or lot, as {@link OmsChange.Relist} says, and returns the listing that has the symbol afterwards. */
+    public OmsReply.Listing relist(int instrument, String tick, String lot) {
+        changeEverywhere(new OmsChange.Relist(instrument, tick, lot));
+        Map<Integer, Integer> heirs = pagesOf(groups.get(0)).stream()
+                .flatMap(page -> page.moves().stream())
+                .collect(Collectors.toMap(OmsReply.SymbolMove::from, OmsReply.SymbolMove::to));
+        int heir = instrument;
+        while (heirs.containsKey(heir)) {
+            heir = heirs.get(heir);
+        }
+        return groups.get(0).listing(heir);
     }
 
     private void requireListable(Instrument instrument) {
@@ -171,10 +169,7 @@ public final class Venue {
     }
 
     private void copyMarket() {
-        if (groups.size() > 1) {
-            GroupListings first = GroupListings.of(groups.get(0));
-            groups.stream().skip(1).forEach(first::copyTo);
-        }
+        new Broadcast(groups, CALLS).copyMarket();
     }
 
     /**
@@ -227,7 +222,7 @@ public final class Venue {
         }
     }
 
-    /** Gives every group the first group's assets and instruments, and a plain instrument for each unused ID up to {@code count}. */
+    /** Gives every group the first group's assets, instruments and settings, and a plain instrument for each unused ID up to {@code count}. */
     public void listNumberedInstruments(int count) {
         OmsClient first = groups.get(0);
         GroupListings.inBatches(

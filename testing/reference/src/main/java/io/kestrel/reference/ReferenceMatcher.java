@@ -1,5 +1,7 @@
 package io.kestrel.reference;
 
+import java.math.RoundingMode;
+import java.math.BigDecimal;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.Phase;
@@ -57,6 +59,9 @@ public final class ReferenceMatcher {
         int bandBps;
         Phase phase = Phase.CONTINUOUS;
         boolean unsettled;
+
+        /** An auction's orders have yet to trade, which they do only once trading is continuous. */
+        boolean hasGathered;
 
         boolean hasBand() {
             return reference != 0 && bandBps != 0;
@@ -217,8 +222,14 @@ public final class ReferenceMatcher {
             Market market = market(band.instrument());
             market.bandBps = band.bps();
             market.reference = band.reference() > 0 ? band.reference() : market.reference;
+            band.former().forEach(former -> market.reference = referenceAfter(former));
+            if (market.lastPrice == 0) {
+                market.lastPrice = band.lastPrice();
+                market.reference = market.reference == 0 ? band.lastPrice() : market.reference;
+            }
             market.unsettled = true;
         } else if (directive instanceof Directive.SetPhase change) {
+            market(change.instrument()).hasGathered |= change.phase() == Phase.AUCTION;
             market(change.instrument()).phase = change.phase();
             market(change.instrument()).unsettled = true;
         } else if (directive instanceof Directive.ClearBook clear) {
@@ -229,12 +240,23 @@ public final class ReferenceMatcher {
         }
         for (int instrument : List.copyOf(markets.keySet())) {
             Market market = market(instrument);
-            if (market.unsettled && market.phase != Phase.AUCTION && !bars(instrument)) {
+            if (market.unsettled && (market.phase == Phase.CONTINUOUS || !market.hasGathered) && !bars(instrument)) {
+                market.hasGathered = false;
                 market.unsettled = false;
                 uncross(instrument);
             }
         }
         return results;
+    }
+
+    /** The same price, to the nearest of the new ticks that is a price. */
+    private long referenceAfter(Directive.Former former) {
+        long reference = market(former.instrument()).reference;
+        BigInteger ticks = new BigDecimal(former.tick())
+                .multiply(BigDecimal.valueOf(reference))
+                .divide(new BigDecimal(former.nextTick()), 0, RoundingMode.HALF_EVEN)
+                .toBigInteger();
+        return reference == 0 ? 0 : ticks.max(BigInteger.ONE).min(BigInteger.valueOf(Long.MAX_VALUE)).longValue();
     }
 
     private void followState(int omsGroup, Directive directive) {
@@ -345,9 +367,8 @@ public final class ReferenceMatcher {
             remove(order);
             order.price = request.price;
             order.open = lots;
-            if (request.tif == TimeInForce.POST) {
-                order.tif = TimeInForce.POST;
-            } else if (order.stopPrice == 0) {
+            // A stop that is to trade at once or not at all stays so.
+            if (order.stopPrice == 0 || order.tif == TimeInForce.GTC) {
                 order.tif = request.tif;
             }
             enter(order);
@@ -475,8 +496,8 @@ public final class ReferenceMatcher {
             market.lastPrice = price;
             market.reference = price;
             cancelBeyondBand(instrument);
-            triggerStops(instrument);
         }
+        triggerStops(instrument);
     }
 
     private void cancelBeyondBand(int instrument) {

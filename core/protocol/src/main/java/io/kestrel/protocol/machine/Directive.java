@@ -1,5 +1,8 @@
 package io.kestrel.protocol.machine;
 
+import io.kestrel.protocol.Settings;
+import io.kestrel.protocol.Since;
+import java.util.List;
 import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Phase;
@@ -40,9 +43,19 @@ public sealed interface Directive {
         public static final int KEPT_COMMANDS = 1_024;
     }
 
-    /** The same for a state that its sender had before matching could know of it. It always applies, but eases nothing. */
+    /**
+     * The same for a state that its sender had before matching could know of it. It always applies, but eases nothing.
+     *
+     * @param settings from the first order-management group, for matching to keep and to tell the others. They ride on a question,
+     *     which a group under older rules answers all the same. A question about the venue that has none is told all that are kept
+     */
     @Tag(1 << 3 | TAG_BITS)
-    record Restrict(int instrument, TradingState state, long place) implements Directive {
+    record Restrict(int instrument, TradingState state, long place, @Since(6) List<Settings> settings)
+            implements Directive {
+        public Restrict(int instrument, TradingState state, long place) {
+            this(instrument, state, place, List.of());
+        }
+
         /** One that restricts nothing changes neither the state nor its version, and is sent for its answer. */
         public boolean onlyAsks() {
             return state == TradingState.OPEN;
@@ -55,11 +68,24 @@ public sealed interface Directive {
 
     // These come only from the first order-management group, so they need no versions.
 
-    /** A reference of zero leaves the one that the book has. Orders that are beyond the new {@link io.kestrel.protocol.Band} are cancelled. */
+    /**
+     * A reference of zero leaves the one that the book has. Orders that are beyond the new {@link io.kestrel.protocol.Band} are cancelled.
+     *
+     * @param former at most one book whose reference this one takes
+     * @param lastPrice for a book that has none, or zero. The stops that it has reached enter
+     */
     @Tag(3 << 3 | TAG_BITS)
-    record SetBand(int instrument, int bps, long reference) implements Directive {}
+    record SetBand(int instrument, int bps, long reference, @Since(6) List<Former> former, @Since(6) long lastPrice)
+            implements Directive {
+        public SetBand(int instrument, int bps, long reference) {
+            this(instrument, bps, reference, List.of(), 0);
+        }
+    }
 
-    /** The end of an auction uncrosses the book, as soon as no state bars that. */
+    /** An instrument that has given its symbol to one with another tick. */
+    record Former(int instrument, String tick, String nextTick) {}
+
+    /** The end of an auction uncrosses the book, as soon as neither a state nor the post-only phase bars that. */
     @Tag(4 << 3 | TAG_BITS)
     record SetPhase(int instrument, Phase phase) implements Directive {}
 

@@ -1,5 +1,8 @@
 package io.kestrel.protocol.machine;
 
+import io.kestrel.protocol.Settings;
+import io.kestrel.protocol.Since;
+import java.util.List;
 import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Tag;
@@ -14,9 +17,15 @@ public sealed interface Notice {
      *
      * @param version the sequence at which it was set, or zero
      * @param answers the place of the receiver's {@link Directive} that this answers, or zero
+     * @param settings at most one, of the same instrument
      */
     @Tag(1)
-    record State(int instrument, TradingState state, long version, long answers) implements Notice {}
+    record State(int instrument, TradingState state, long version, long answers, @Since(6) List<Settings> settings)
+            implements Notice {
+        public State with(Settings kept) {
+            return new State(instrument, state, version, answers, List.of(kept));
+        }
+    }
 
     /** The group follows directives from here on, and has passed over any earlier ones. */
     @Tag(2)

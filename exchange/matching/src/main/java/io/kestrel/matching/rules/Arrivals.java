@@ -280,6 +280,11 @@ public final class Arrivals {
     /** {@link #triggerStops} must follow, if it {@link #hasStopsDue}. */
     void onTraded(int book, long price, Item cause) {
         markets.onTraded(book, price);
+        noteReached(book, price, cause);
+    }
+
+    /** The same for a last price that the book has already. */
+    void noteReached(int book, long price, Item cause) {
         if (markets.stopBook(book) != Pool.NONE) {
             lowestLast = hasStopsDue() ? Math.min(lowestLast, price) : price;
             highestLast = hasStopsDue() ? Math.max(highestLast, price) : price;

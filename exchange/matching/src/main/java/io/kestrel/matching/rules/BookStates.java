@@ -1,5 +1,6 @@
 package io.kestrel.matching.rules;
 
+import java.util.List;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.Directive;
 import io.kestrel.protocol.machine.Notice;
@@ -72,7 +73,7 @@ public final class BookStates {
     }
 
     public Notice.State describe(int instrument, long answers) {
-        return new Notice.State(instrument, stateOf(instrument), rows.get(rows.find(instrument, 0), VERSION), answers);
+        return new Notice.State(instrument, stateOf(instrument), rows.get(rows.find(instrument, 0), VERSION), answers, List.of());
     }
 
     /** Returns whether there is a new version. */

@@ -1,5 +1,7 @@
 package io.kestrel.matching.rules;
 
+import io.kestrel.protocol.Steps;
+import java.math.RoundingMode;
 import io.kestrel.protocol.Band;
 import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.machine.Directive;
@@ -20,6 +22,9 @@ final class Markets {
     private static final int STOP_BOOK = 4;
     /** One while the book may be crossed, or have orders beyond its band. */
     private static final int UNSETTLED = 5;
+
+    /** One from the end of an auction's phase until its orders have traded. Only under the sixth rules. */
+    private static final int UNCROSSING_DUE = 6;
 
     private static final int WORDS = 8;
 
@@ -82,6 +87,29 @@ final class Markets {
         unsettle(book);
     }
 
+    /** For a book that takes over from one with another tick. A reference never becomes zero, which stands for none. */
+    void inheritReference(int book, int formerBook, Directive.Former former) {
+        if (reference(formerBook) != 0) {
+            long ticks = Steps.recount(reference(formerBook), former.tick(), former.nextTick(), RoundingMode.HALF_EVEN);
+            set(book, REFERENCE, Math.max(1, ticks));
+        }
+    }
+
+    /** A price that the book knows itself, or that an operator has set, is later than this one. */
+    void seedLastPrice(int book, long price) {
+        if (price > 0 && lastPrice(book) == 0) {
+            set(book, LAST_PRICE, price);
+            set(book, REFERENCE, reference(book) == 0 ? price : reference(book));
+        }
+    }
+
+    /** Call it before a change of phase. */
+    void noteAuction(int book) {
+        if (phase(book) == Phase.AUCTION) {
+            set(book, UNCROSSING_DUE, 1);
+        }
+    }
+
     void setPhase(int book, Phase phase) {
         set(book, PHASE, phase.ordinal());
         unsettle(book);
@@ -94,11 +122,15 @@ final class Markets {
 
     void onSettled(int book) {
         set(book, UNSETTLED, 0);
+        if (get(book, UNCROSSING_DUE) != 0) {
+            set(book, UNCROSSING_DUE, 0);
+        }
     }
 
     /** Whether it must be uncrossed and brought within its band before it takes another order. */
     boolean isUnsettled(int book) {
-        return get(book, UNSETTLED) != 0 && phase(book) != Phase.AUCTION;
+        boolean waits = phase(book) == Phase.AUCTION || (phase(book) == Phase.POST_ONLY && get(book, UNCROSSING_DUE) != 0);
+        return get(book, UNSETTLED) != 0 && !waits;
     }
 
     IntStream books() {

@@ -33,6 +33,7 @@ public final class Matcher {
     private final Orders orders;
     private final Owners owners;
     private final Markets markets;
+    private final RulesVersion ruleBook;
     private final Executions executions;
     private final LookAhead lookAhead;
     private final ReadAhead readAhead;
@@ -54,6 +55,7 @@ public final class Matcher {
             Consumer<Result> results,
             Consumer<Item> triggered) {
         this.batch = batch;
+        this.ruleBook = ruleBook;
         this.queues = queues;
         effort = queues.effort;
         orders = queues.orders;
@@ -63,7 +65,7 @@ public final class Matcher {
         readAhead = new ReadAhead(queues, owners);
         markets = new Markets(memory.since(MatchingMachine.LAYOUT_OF_RULES_5));
         arrivals = new Arrivals(memory, queues, executions, readAhead, ruleBook, states, markets, triggered);
-        upkeep = new VenueActions(queues, executions, arrivals, states, markets);
+        upkeep = new VenueActions(queues, executions, arrivals, states, markets, ruleBook);
     }
 
     /** The time of the log entry that the next batches come from. */
@@ -178,8 +180,8 @@ public final class Matcher {
             int side = Books.side(item.book(), Books.isBuy(orders.side(order)) != waits);
             orders.passOn(order, item);
             item.stopPrice = waits ? queues.priceOf(order) : 0;
-            if (waits && item.tif() != Item.POST) {
-                item.setTif(orders.extras.tif(orders.extraRow(order)));
+            if (waits) {
+                keepTif(item, orders.extras.tif(orders.extraRow(order)));
             }
             executions.removeTarget(item);
             item.becomeTarget(side, open, owners.piles());
@@ -189,6 +191,15 @@ public final class Matcher {
             executions.takeOff(order, openBefore - open);
         }
         return true;
+    }
+
+    /** An amend may make a waiting stop post-only, unless the stop was not to rest at all. */
+    private void keepTif(Item amend, int stopsTif) {
+        boolean post = amend.tif() == Item.POST;
+        amend.setTif(stopsTif);
+        if (post && (amend.mayRest() != 0 || !ruleBook.hasRules6())) {
+            amend.setTif(Item.POST);
+        }
     }
 
     /** Whether the target is open on this instrument, if only as a waiting stop. Otherwise the request has missed. */

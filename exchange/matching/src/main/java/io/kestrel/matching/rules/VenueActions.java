@@ -1,5 +1,6 @@
 package io.kestrel.matching.rules;
 
+import io.kestrel.matching.book.RulesVersion;
 import io.kestrel.matching.book.Books;
 import io.kestrel.matching.book.Effort;
 import io.kestrel.matching.book.Item;
@@ -31,6 +32,7 @@ public final class VenueActions {
     private final Arrivals arrivals;
     private final BookStates states;
     private final Markets markets;
+    private final RulesVersion ruleBook;
 
     /** Each returns false for a pause, and is then run again. */
     private final Deque<BooleanSupplier> steps = new ArrayDeque<>();
@@ -38,7 +40,8 @@ public final class VenueActions {
     /** Names the order that a result is about. */
     private final Item subject = new Item();
 
-    VenueActions(Queues queues, Executions executions, Arrivals arrivals, BookStates states, Markets markets) {
+    VenueActions(Queues queues, Executions executions, Arrivals arrivals, BookStates states, Markets markets, RulesVersion ruleBook) {
+        this.ruleBook = ruleBook;
         this.queues = queues;
         this.executions = executions;
         this.arrivals = arrivals;
@@ -65,12 +68,21 @@ public final class VenueActions {
     }
 
     public void setBand(Directive.SetBand band, long sequence) {
-        markets.setBand(open(band.instrument()), band);
+        int book = open(band.instrument());
+        markets.setBand(book, band);
+        if (ruleBook.hasRules6()) {
+            band.former().forEach(former -> markets.inheritReference(book, books.find(former.instrument()), former));
+            markets.seedLastPrice(book, band.lastPrice());
+        }
         settle(band.instrument(), sequence);
     }
 
     public void setPhase(Directive.SetPhase change, long sequence) {
-        markets.setPhase(open(change.instrument()), change.phase());
+        int book = open(change.instrument());
+        if (ruleBook.hasRules6()) {
+            markets.noteAuction(book);
+        }
+        markets.setPhase(book, change.phase());
         settle(change.instrument(), sequence);
     }
 
@@ -246,6 +258,9 @@ public final class VenueActions {
             markets.onSettled(book);
             if (uncrossing.price() != 0) {
                 arrivals.onTraded(book, uncrossing.price(), subject);
+            } else if (ruleBook.hasRules6() && markets.lastPrice(book) != 0) {
+                // A last price that has been seeded may have reached stops.
+                arrivals.noteReached(book, markets.lastPrice(book), subject);
             }
             return true;
         }

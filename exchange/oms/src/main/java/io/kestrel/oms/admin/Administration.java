@@ -3,6 +3,8 @@ package io.kestrel.oms.admin;
 import static io.kestrel.oms.tables.RefusedException.refuseIf;
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.protocol.Settings;
+import java.util.function.BooleanSupplier;
 import io.kestrel.oms.output.ChangeWriter;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.Reporter;
@@ -47,6 +49,7 @@ import java.util.stream.Stream;
 public final class Administration {
     private static final Pattern ACCOUNT_NUMBER = Pattern.compile("[1-9][0-9]{0,8}");
     private static final int MAX_SUBJECT_CHARS = 128;
+    private static final Identity FIRST_GROUP = new Identity(Scope.NODE, "oms-1", 1);
 
     private final OmsState state;
     private final Treasury treasury;
@@ -56,6 +59,7 @@ public final class Administration {
     private final Reporter reporter;
     private final RecentChanges recent;
     private final BustDesk busts;
+    private final MarketDesk markets;
 
     public Administration(
             OmsState state,
@@ -73,6 +77,7 @@ public final class Administration {
         this.matching = matching;
         this.changes = changes;
         this.recent = new RecentChanges(state);
+        markets = new MarketDesk(state, matching, reporter);
     }
 
     public OmsReply onChange(OmsCall.Admin call, long timeMs) {
@@ -113,6 +118,14 @@ public final class Administration {
         publish(entry, List.of());
     }
 
+    /** Matching has passed on the first group's settings. */
+    public void onSettings(Settings settings, long timeMs) {
+        if (markets.isNews(settings)) {
+            List<Change.Event> effects = markets.take(settings, timeMs);
+            publish(state.auditTrail.add(timeMs, FIRST_GROUP, "take " + AuditText.of(settings), ""), effects);
+        }
+    }
+
     private void publish(AuditEntry entry, List<Change.Event> effects) {
         if (state.venue.hasRules2()) {
             changes.write(entry, effects);
@@ -126,11 +139,19 @@ public final class Administration {
             transfer.movements().forEach(movement -> reporter.transferred(movement, timeMs));
             return moved;
         } else if (change instanceof ListInstruments list) {
-            return openingStreams(new ListingDraft(state).list(list.instruments()));
+            return markets.list(list.instruments(), timeMs);
         } else if (change instanceof OmsChange.ListClosed closed) {
-            return listClosed(closed, timeMs);
+            return markets.listClosed(closed, timeMs);
         } else if (change instanceof OmsChange.CopyListings copy) {
-            return openingStreams(new ListingDraft(state).copy(copy));
+            return markets.copy(copy, timeMs);
+        } else if (change instanceof OmsChange.CopySettings copy) {
+            return markets.copy(copy, timeMs);
+        } else if (change instanceof OmsChange.Relist relist) {
+            return markets.relist(relist, timeMs);
+        } else if (change instanceof OmsChange.Open open) {
+            markets.open(open, timeMs);
+        } else if (change instanceof OmsChange.SeedLastPrices seed) {
+            markets.seed(seed);
         } else if (change instanceof OmsChange.AddAsset add) {
             return new ListingDraft(state).name(add);
         } else if (change instanceof Revoke revoke) {
@@ -147,22 +168,26 @@ public final class Administration {
         } else if (change instanceof AddAccounts add) {
             addAccounts(add.accounts());
         } else if (change instanceof SetTrading trading) {
-            setTrading(trading);
-            reporter.announce(trading.instrument(), timeMs);
+            markets.setTrading(trading, timeMs);
         } else if (change instanceof StopAccount stop) {
             stop(stop);
         } else if (change instanceof SetLimits limits) {
-            setLimits(limits);
+            setFor(
+                    limits.account(),
+                    () -> limits.equals(new SetLimits(0, defaults().ordersPerSecond(), defaults().openOrders())),
+                    () -> setLimits(limits));
         } else if (change instanceof OmsChange.SetFees fees) {
             matching.requireRules5();
-            state.fees.set(fees, this::slotOf);
+            setFor(
+                    fees.account(),
+                    () -> fees.rates().equals(List.of(defaults().fees())),
+                    () -> state.fees.set(fees, this::slotOf));
         } else if (change instanceof OmsChange.OfMarket market) {
-            matching.requireRules5();
-            return setMarket(market, timeMs);
+            return markets.change(market, timeMs);
         } else if (change instanceof OmsChange.BustTrade trade) {
             busts.begin(trade.bust());
         } else if (change instanceof OmsChange.ReportTransfers report) {
-            state.venue.setReportsTransfers(report.on());
+            setFor(0, () -> report.on() == defaults().reportsTransfers(), () -> state.venue.setReportsTransfers(report.on()));
         } else if (change instanceof OmsChange.SetCapacity set) {
             refuseIf(!state.venue.hasRules2(), "capacities need version 2 of the rules");
             state.capacities.set(set.table(), set.rows(), set.ignoreMemory());
@@ -176,56 +201,20 @@ public final class Administration {
         return List.of();
     }
 
-    private List<Change.Event> openingStreams(List<Change.Event> listed) {
-        matching.openNewStreams();
-        return listed;
+    /** Sets a default for all accounts, or one account's own. */
+    private void setFor(int account, BooleanSupplier holds, Runnable setting) {
+        if (account == 0 && markets.isLeftToFirst(0)) {
+            MarketDesk.requireAsFirst(holds.getAsBoolean());
+            return;
+        }
+        setting.run();
+        if (account == 0) {
+            matching.settings.onChanged(0);
+        }
     }
 
-    private List<Change.Event> listClosed(OmsChange.ListClosed closed, long timeMs) {
-        Instrument instrument = closed.instrument();
-        for (OmsChange.OfMarket setting : closed.settings()) {
-            matching.requireRules5();
-            MarketSettings.requireSound(setting);
-        }
-        int before = state.venue.instrumentCount();
-        List<Change.Event> listed = apply(new ListInstruments(List.of(instrument)), List.of(), timeMs);
-        if (state.venue.instrumentCount() > before) {
-            apply(new SetTrading(instrument.id(), TradingState.HALTED), List.of(), timeMs);
-            closed.settings().forEach(setting -> setMarket(setting, timeMs));
-        }
-        return listed;
-    }
-
-    private List<Change.Event> setMarket(OmsChange.OfMarket change, long timeMs) {
-        int instrument = change.instrument();
-        boolean wasDelisted = state.markets.isDelisted(instrument);
-        Optional<Directive> directive = state.markets.apply(change);
-        List<Change.Event> effects =
-                change instanceof OmsChange.Delist ? List.of(state.venue.delist(instrument, wasDelisted)) : List.of();
-        if (change instanceof OmsChange.Delist) {
-            // First, so that no order which another group has admitted can rest after the book is cleared.
-            matching.states.ask(instrument);
-        }
-        directive.ifPresent(told -> matching.directIfFirst(instrument, told));
-        reporter.announce(instrument, timeMs);
-        return effects;
-    }
-
-    private void setTrading(SetTrading trading) {
-        int instrument = trading.instrument();
-        refuseIf(
-                instrument != 0 && state.venue.matchingGroup(instrument) == 0,
-                "instrument " + instrument + " is not listed");
-        refuseIf(
-                trading.state() == TradingState.OPEN && state.markets.isDelisted(instrument),
-                "instrument " + instrument + " has been delisted");
-        refuseIf(
-                trading.state() == TradingState.OPEN && state.venue.isRetired(instrument),
-                "instrument " + instrument + " is retired, because its tick and lot contradict its assets' units");
-        state.venue.setState(instrument, trading.state());
-        if (!trading.admissionFirst() || trading.state() == TradingState.OPEN) {
-            matching.states.ask(instrument);
-        }
+    private Settings.OfVenue defaults() {
+        return (Settings.OfVenue) state.settings.of(0);
     }
 
     private void addAccounts(AccountRange range) {

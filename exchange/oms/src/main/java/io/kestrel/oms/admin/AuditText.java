@@ -1,5 +1,6 @@
 package io.kestrel.oms.admin;
 
+import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.FeeRates;
@@ -52,6 +53,11 @@ final class AuditText {
                 + ")";
     }
 
+    static String of(Settings settings) {
+        return "version " + settings.version() + " of the settings of "
+                + (settings.instrument() == 0 ? "the venue" : "instrument " + settings.instrument());
+    }
+
     private static String describe(OmsChange change) {
         if (change instanceof Transfer transfer) {
             return "transfer " + transfer.key() + ": " + firstOf(transfer.movements(), Treasury::describe);
@@ -69,6 +75,15 @@ final class AuditText {
         } else if (change instanceof OmsChange.CopyListings copy) {
             return "copy " + copy.assets().size() + " assets and "
                     + copy.listings().size() + " instruments from the first group";
+        } else if (change instanceof OmsChange.CopySettings copy) {
+            return "copy " + firstOf(copy.settings(), AuditText::of) + " from the first group";
+        } else if (change instanceof OmsChange.Open open) {
+            return "set instrument " + open.instrument() + " to open, in the phase " + label(open.phase());
+        } else if (change instanceof OmsChange.Relist relist) {
+            return "relist instrument " + relist.instrument() + " with tick " + relist.tick() + " and lot "
+                    + relist.lot();
+        } else if (change instanceof OmsChange.SeedLastPrices seed) {
+            return "take the last prices of " + seed.prices().size() + " instruments from the record";
         } else if (change instanceof OmsChange.ClearAlarm clear) {
             return "clear the alarms, with " + clear.strayResults() + " contradictions";
         } else if (change instanceof AddAccounts add) {

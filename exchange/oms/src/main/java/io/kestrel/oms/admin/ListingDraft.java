@@ -78,6 +78,14 @@ public final class ListingDraft {
         return storeIfRoom();
     }
 
+    /** Retires an instrument, and gives its symbol to a new one. */
+    List<Change.Event> replace(int oldId, Instrument next) {
+        Listed old = venue.listing(oldId);
+        draftListings.put(
+                oldId, new Listed(old.instrument(), new Terms(old.terms().baseUnits(), old.terms().quoteUnits(), true)));
+        return list(List.of(next));
+    }
+
     List<Change.Event> name(OmsChange.AddAsset add) {
         refuseIf(add.asset().symbol().isEmpty(), "asset " + add.asset().id() + " needs a symbol");
         define(add.asset(), add.revalue());
@@ -266,6 +274,12 @@ public final class ListingDraft {
                 + AuditText.of(listed.instrument()));
     }
 
+    static void checkSteps(String name, String tick, String lot) {
+        refuseIf(
+                !POSITIVE_DECIMAL.matcher(tick).matches() || !POSITIVE_DECIMAL.matcher(lot).matches(),
+                name + " needs a tick and a lot that are positive decimals, such as 0.01");
+    }
+
     private static void checkForm(Instrument instrument) {
         String name = "instrument " + instrument.id();
         int group = instrument.matchingGroup();
@@ -278,10 +292,7 @@ public final class ListingDraft {
         refuseIf(
                 !SYMBOL.matcher(instrument.symbol()).matches(),
                 name + " needs a symbol of 1 to 32 letters, digits or . _ / -");
-        refuseIf(
-                !POSITIVE_DECIMAL.matcher(instrument.tick()).matches()
-                        || !POSITIVE_DECIMAL.matcher(instrument.lot()).matches(),
-                name + " needs a tick and a lot that are positive decimals, such as 0.01");
+        checkSteps(name, instrument.tick(), instrument.lot());
         refuseIf(
                 Math.min(instrument.base(), instrument.quote()) < 0
                         || Math.max(instrument.base(), instrument.quote()) > Asset.MAX_ID

@@ -1,5 +1,6 @@
 package io.kestrel.oms.funds;
 
+import io.kestrel.protocol.Settings;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
@@ -36,6 +37,7 @@ public final class Receipts {
     private final OrderCursor order;
     private final MatchingLink matching;
     private final ObjLongConsumer<Notice.BustStep> busts;
+    private final ObjLongConsumer<Settings> settings;
     /** By matching group, the last sequence of the receipts applied. */
     private final LongArray receiptedThrough;
 
@@ -58,7 +60,9 @@ public final class Receipts {
             Reporter reporter,
             RecordParts record,
             MatchingLink matching,
-            ObjLongConsumer<Notice.BustStep> busts) {
+            ObjLongConsumer<Notice.BustStep> busts,
+            ObjLongConsumer<Settings> settings) {
+        this.settings = settings;
         this.busts = busts;
         this.matching = matching;
         this.omsGroup = omsGroup;
@@ -128,6 +132,9 @@ public final class Receipts {
 
     private void onNotice(Notice notice) {
         if (notice instanceof Notice.State told) {
+            if (state.venue.hasRules6()) {
+                told.settings().forEach(latest -> settings.accept(latest, entryTimeMs));
+            }
             matching.states.onNotice(matchingGroup, told);
             if (told.instrument() == 0 || state.venue.matchingGroup(told.instrument()) != 0) {
                 reporter.announce(told.instrument(), timeMs);

@@ -50,7 +50,8 @@ final class AmendDesk {
             return Outcome.RATE_LIMITED;
         }
         if (order.exists() && order.price() == 0) {
-            return Outcome.INVALID_PRICE;
+            // An amend gives a price, and a market order has none.
+            return state.venue.hasRules6() ? Outcome.INVALID_OPTIONS : Outcome.INVALID_PRICE;
         }
         request.targetIsPostOnly = order.isPostOnly();
         request.targetsSelfTrade = order.selfTrade();

@@ -149,7 +149,7 @@ public final class RequestDesk {
         if (request.hasInvalidQuantity()) {
             return Outcome.INVALID_QUANTITY;
         }
-        if (request.hasTerms() && (request.hasInvalidTerms() || matching.isOlder(group))) {
+        if (request.hasTerms() && (request.hasInvalidTerms() || matching.isOlder(group) || needsLastPrice(request))) {
             return Outcome.INVALID_OPTIONS;
         }
         if (matching.isOlder(group) && matching.ratesFor(request, account.address()) != 0) {
@@ -158,6 +158,11 @@ public final class RequestDesk {
         return venue.isUnrestricted(request.instrument, group) && sent.waiting(group) < SentRequests.MAX_WAITING
                 ? Outcome.ACCEPTED
                 : restriction(request, group);
+    }
+
+    /** A stop could wait although the last trade has reached it. */
+    private boolean needsLastPrice(Incoming request) {
+        return request.stopPrice != 0 && state.settings.lacksLastPrices();
     }
 
     private Outcome restriction(Incoming request, int group) {

@@ -38,6 +38,7 @@ public final class MatchingLink {
     public static final int MAX_CANCELLING_READ = 64;
 
     public final TradingStates states;
+    public final SettingsPublisher settings;
     public final Protection protection;
 
     private final int omsGroup;
@@ -72,6 +73,7 @@ public final class MatchingLink {
         this.state = state;
         this.outboxes = outboxes;
         states = new TradingStates(state, this);
+        settings = new SettingsPublisher(omsGroup, state, states);
         protection = new Protection(state, this);
         rules = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
         clocks = new MatchingClocks(state);
@@ -85,7 +87,11 @@ public final class MatchingLink {
     /** Call it before the receipt's requests are answered. */
     public void onReceipt(int group, Receipt receipt, long timeMs) {
         if (state.venue.hasRules5() && rules.get(group) != Math.max(4, receipt.rules())) {
+            boolean wasBefore6 = isBefore6(group);
             rules.set(group, Math.max(4, receipt.rules()));
+            if (wasBefore6 && !isBefore6(group)) {
+                settings.handOver(group);
+            }
         }
         if (hasRules5(group) && receipt.timeMs() != 0) {
             clocks.onReceipt(group, receipt.count(), receipt.timeMs(), timeMs);
@@ -95,6 +101,11 @@ public final class MatchingLink {
     /** Whether a group may be under earlier rules than the fifth, and so would drop a request that has a prefix. */
     public boolean isOlder(int group) {
         return rules.get(group) == 4;
+    }
+
+    /** Whether a group may be under earlier rules than the sixth, and so would pass over a directive's newer fields. */
+    public boolean isBefore6(int group) {
+        return rules.get(group) != 0 && rules.get(group) < 6;
     }
 
     /** The fee rates that would go to matching with a request. */
@@ -134,6 +145,7 @@ public final class MatchingLink {
                 .toList();
         openStreams();
         added.stream().filter(this::isOlder).forEach(states::greet);
+        added.forEach(settings::handOver);
         if (!added.isEmpty()) {
             states.passOnVenue();
         }
@@ -148,7 +160,7 @@ public final class MatchingLink {
 
     public void direct(int group, Directive directive) {
         Outbox outbox = requireNonNull(orders[group]);
-        Directive.CODEC.write(directive, outbox.begin());
+        Directive.CODEC.write(directive, outbox.begin(), state.venue.rulesVersion());
         outbox.end();
         state.sent.add(group, Pool.NONE, 0);
     }

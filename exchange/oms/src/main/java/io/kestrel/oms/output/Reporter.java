@@ -203,10 +203,13 @@ public final class Reporter {
             other.kind = Kind.MARKET;
             other.account = 0;
             other.instrument = instrument;
-            other.state = venue.state(instrument);
+            other.state = markets.shownState(instrument);
             other.phase = markets.of(instrument).phase();
             other.timeMs = timeMs;
             send(other);
+            if (instrument == 0 && venue.hasRules6()) {
+                markets.shownTooStrictly().forEach(eased -> announce(eased, timeMs));
+            }
         }
     }
 

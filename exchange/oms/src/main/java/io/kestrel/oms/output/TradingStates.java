@@ -1,5 +1,6 @@
 package io.kestrel.oms.output;
 
+import io.kestrel.protocol.Settings;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.SentRequests;
 import io.kestrel.oms.tables.VenueTable;
@@ -41,7 +42,10 @@ public final class TradingStates {
     /** Whether the venue's state is to be passed on once every matching group has answered. */
     private final LongArray passingOn;
 
+    private final UnfinishedHalts unfinished;
+
     TradingStates(OmsState state, MatchingLink matching) {
+        unfinished = new UnfinishedHalts(state.sinceRules6);
         venue = state.venue;
         sent = state.sent;
         this.matching = matching;
@@ -62,7 +66,8 @@ public final class TradingStates {
         if (!venue.hasRules5()) {
             return;
         }
-        for (int group : instrument == 0 ? venue.matchingGroups() : List.of(venue.matchingGroup(instrument))) {
+        unfinished.remove(instrument);
+        for (int group : venue.matchingGroupsOf(instrument)) {
             ask(instrument, venue.state(instrument), group, command);
         }
     }
@@ -78,6 +83,40 @@ public final class TradingStates {
         if ((instrument == 0 || venue.matchingGroup(instrument) != 0) && venue.state(instrument) != TradingState.OPEN) {
             ask(instrument, command);
         }
+    }
+
+    /** For a restriction that has closed admission. If its command dies, {@link #onTick} takes it to matching. */
+    public void askLater(int instrument, long timeMs) {
+        unfinished.add(instrument, timeMs);
+    }
+
+    public boolean needsTicks() {
+        return !unfinished.isEmpty();
+    }
+
+    /** Matching may have had such a restriction from another group, and so it undoes no resume that this one has missed. */
+    public void onTick(long timeMs) {
+        for (int instrument : unfinished.overdue(timeMs)) {
+            unfinished.remove(instrument);
+            askIfRestricted(instrument, Directive.SetState.PASSED_ON);
+        }
+    }
+
+    /** Gives a new listing the state that matching told this group beforehand, or else the one that came with it. */
+    public void onListed(int instrument, TradingState given) {
+        int row = cache.find(instrument, venue.matchingGroup(instrument));
+        admitBy(instrument, cache.get(row, VERSION) == 0 ? given : STATES[(int) cache.get(row, STATE)]);
+    }
+
+    private void admitBy(int instrument, TradingState state) {
+        venue.setState(
+                instrument, state.stricter(venue.isRetired(instrument) ? TradingState.CANCEL_ONLY : TradingState.OPEN));
+    }
+
+    void publish(int group, Settings settings) {
+        matching.direct(
+                group,
+                new Directive.Restrict(settings.instrument(), TradingState.OPEN, nextPlace(group), List.of(settings)));
     }
 
     /** Gives a matching group the restrictions that date from before it, or this group, had the fifth rules. */
@@ -180,15 +219,13 @@ public final class TradingStates {
             return;
         }
         cache.set(row, STATE, notice.state().ordinal());
+        unfinished.remove(instrument);
         if (instrument == 0) {
             venue.setState(
                     0,
                     venue.matchingGroups().stream().map(this::venueIn).reduce(notice.state(), TradingState::stricter));
         } else if (venue.matchingGroup(instrument) == group) {
-            venue.setState(
-                    instrument,
-                    notice.state()
-                            .stricter(venue.isRetired(instrument) ? TradingState.CANCEL_ONLY : TradingState.OPEN));
+            admitBy(instrument, notice.state());
         }
     }
 

@@ -56,7 +56,7 @@ public final class FeeSchedules {
             refuseIf(
                     -rates.maker() > rates.taker(),
                     "a rebate comes out of the taker's fee, so the default one cannot be higher");
-            schedules.set(0, pack(rates));
+            setDefault(rates);
             return;
         }
         int schedule = given.isEmpty() ? 0 : find(pack(given.get(0)));
@@ -69,6 +69,10 @@ public final class FeeSchedules {
             schedules.grow(schedule + 1);
             schedules.set(schedule, pack(given.get(0)));
         }
+    }
+
+    public void setDefault(FeeRates rates) {
+        schedules.set(0, pack(rates));
     }
 
     /** The next unused one if none has these rates. */

@@ -2,6 +2,8 @@ package io.kestrel.oms.tables;
 
 import static io.kestrel.oms.tables.RefusedException.refuseIf;
 
+import io.kestrel.protocol.TradingState;
+import java.util.stream.IntStream;
 import io.kestrel.oms.runs.Incoming;
 import io.kestrel.protocol.Band;
 import io.kestrel.protocol.MarketRules;
@@ -34,7 +36,7 @@ public final class MarketSettings {
 
     private final VenueTable venue;
 
-    /** At most a row for each listed instrument. */
+    /** At most a row for each instrument. None is removed, so they are numbered from 1. */
     private final Table rows;
 
     /** One once any sizes have been set. */
@@ -61,12 +63,53 @@ public final class MarketSettings {
     /** Whether an instrument's state or phase, or the venue's state for 0, has changed since this was last asked. */
     public boolean takeNews(int instrument) {
         int row = rows.find(instrument, 0);
-        long now = (long) venue.state(instrument).ordinal() << Byte.SIZE | rows.get(row, PHASE);
-        boolean news = now != rows.get(row, ANNOUNCED);
+        long now = (long) shownState(instrument).ordinal() << Byte.SIZE | rows.get(row, PHASE);
+        // The venue's own notice covers an instrument that has not changed.
+        long own = (long) venue.state(instrument).ordinal() << Byte.SIZE | rows.get(row, PHASE);
+        boolean news = now != rows.get(row, ANNOUNCED) && own != rows.get(row, ANNOUNCED);
         if (news) {
             rows.set(rows.findOrInsert(instrument, 0), ANNOUNCED, now);
         }
         return news;
+    }
+
+    public TradingState shownState(int instrument) {
+        return venue.hasRules6() ? venue.effectiveState(instrument) : venue.state(instrument);
+    }
+
+    /** The listed instruments of which traders were last told a stricter state than now applies. */
+    public IntStream shownTooStrictly() {
+        return instruments()
+                .filter(instrument -> venue.matchingGroup(instrument) != 0)
+                .filter(instrument -> rows.get(rows.find(instrument, 0), ANNOUNCED) >> Byte.SIZE
+                        > shownState(instrument).ordinal());
+    }
+
+    /** Those that have ever had a setting or a notice, by number. */
+    public IntStream instruments() {
+        return IntStream.rangeClosed(1, rows.size())
+                .map(row -> (int) rows.key1(row))
+                .filter(instrument -> instrument != 0)
+                .sorted();
+    }
+
+    /** Takes the first group's rules, even for an instrument that is not yet listed here. */
+    public void copy(int instrument, MarketRules rules) {
+        int row = rows.findOrInsert(instrument, 0);
+        if (!rules.sizes().equals(of(instrument).sizes())) {
+            setSizes(row, rules.sizes());
+        }
+        rows.set(row, BAND_BPS, rules.bandBps());
+        rows.set(row, PHASE, rules.phase().ordinal());
+        rows.set(row, DELISTED, rules.delisted() ? 1 : 0);
+    }
+
+    private void setSizes(int row, Sizes sizes) {
+        rows.set(row, MIN_LOTS, sizes.minLots());
+        rows.set(row, MAX_LOTS, sizes.maxLots());
+        rows.set(row, MIN_VALUE, sizes.minValue());
+        rows.set(row, MAX_VALUE, sizes.maxValue());
+        anySizes.set(0, 1);
     }
 
     public boolean hasBand(int instrument) {
@@ -88,12 +131,7 @@ public final class MarketSettings {
         refuseIf(venue.matchingGroup(instrument) == 0, "instrument " + instrument + " is not listed");
         requireSound(change);
         if (change instanceof OmsChange.SetSizes set) {
-            int row = rows.findOrInsert(instrument, 0);
-            rows.set(row, MIN_LOTS, set.sizes().minLots());
-            rows.set(row, MAX_LOTS, set.sizes().maxLots());
-            rows.set(row, MIN_VALUE, set.sizes().minValue());
-            rows.set(row, MAX_VALUE, set.sizes().maxValue());
-            anySizes.set(0, 1);
+            setSizes(rows.findOrInsert(instrument, 0), set.sizes());
             return Optional.empty();
         } else if (change instanceof OmsChange.SetBand band) {
             rows.set(rows.findOrInsert(instrument, 0), BAND_BPS, band.bps());

@@ -175,6 +175,11 @@ public final class VenueTable implements Pricing {
                 .toList();
     }
 
+    /** That of a listed instrument, or all for 0. */
+    public List<Integer> matchingGroupsOf(int instrument) {
+        return instrument == 0 ? matchingGroups() : List.of(matchingGroup(instrument));
+    }
+
     public Change.Listed listing(int id) {
         return new Change.Listed(
                 definition(id).withAssets(base(id), quote(id)),

@@ -5,7 +5,7 @@ import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.operations.Bounds;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.RuleVersions;
-import io.kestrel.operations.venue.Relisting;
+import io.kestrel.operations.venue.LastPrices;
 import io.kestrel.protocol.Band;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -28,7 +28,7 @@ public final class MarketCommands {
         int instrument;
 
         /** Returns what to say of the instrument. */
-        abstract String change(Cluster cluster, OmsReply.Listing listing);
+        abstract String change(Cluster cluster, OmsReply.Listing listing) throws IOException;
 
         @Override
         public final void run(Cluster cluster) throws IOException {
@@ -58,12 +58,15 @@ public final class MarketCommands {
         private @Nullable String reference;
 
         @Override
-        String change(Cluster cluster, OmsReply.Listing listing) {
+        String change(Cluster cluster, OmsReply.Listing listing) throws IOException {
             Bounds.require("--bps", bps, 0, Band.MOST_BPS);
             long ticks = count(
                     "--reference",
                     reference,
                     new BigDecimal(listing.instrument().tick()));
+            if (bps != 0 && ticks == 0) {
+                new LastPrices(cluster).seed();
+            }
             cluster.venue().changeEverywhere(new OmsChange.SetBand(instrument, bps, ticks));
             return bps == 0
                     ? "has no band"
@@ -160,9 +163,9 @@ public final class MarketCommands {
         private @Nullable String lot;
 
         @Override
-        String change(Cluster cluster, OmsReply.Listing listing) {
-            OmsReply.Listing next = new Relisting(cluster, listing)
-                    .run(tick, lot == null ? listing.instrument().lot() : lot);
+        String change(Cluster cluster, OmsReply.Listing listing) throws IOException {
+            new LastPrices(cluster).seed();
+            OmsReply.Listing next = cluster.venue().relist(instrument, tick, lot == null ? listing.instrument().lot() : lot);
             return "is delisted, and " + next.instrument().symbol() + " is instrument "
                     + next.instrument().id() + (next.ownState() == TradingState.OPEN ? "" : ", which resume opens");
         }

@@ -1,5 +1,6 @@
 package io.kestrel.operations.setup;
 
+import io.kestrel.operations.venue.LastPrices;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
@@ -32,6 +33,7 @@ public final class Setup {
         newcomers.copySettings();
         newcomers.copyRevocations();
         buses.finishSetup();
+        new LastPrices(cluster).seedAfterStart();
         new SmallerShares(cluster).requireNewSharesFree();
         // Last, because a group that has its cap counts as ready for accounts.
         venue.shareSupplyCap();

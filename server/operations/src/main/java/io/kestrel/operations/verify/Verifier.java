@@ -70,6 +70,7 @@ public final class Verifier {
             });
         }
         verifier.checkFunds();
+        findings.accept(AgreementCheck.check(groups));
         ClusterStatus status = cluster.status();
         status.nodes().stream()
                 .filter(node -> !node.isHealthy()

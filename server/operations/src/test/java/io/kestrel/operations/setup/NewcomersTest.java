@@ -5,6 +5,7 @@ import static io.kestrel.protocol.TradingState.HALTED;
 import static io.kestrel.protocol.TradingState.OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.operations.FakeLeader;
 import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
@@ -192,8 +193,16 @@ class NewcomersTest {
             machine = new OmsMachine(number, stream -> new Sink());
             machine.startRules(OmsMachine.RULES_VERSION, 1);
             apply(new OmsChange.ListInstruments(List.of(new Instrument(1, "I1", "1", "1", 1))));
-            client = connections.oms(new Server(this, loop, () -> beforeCall.accept(calls.getAndIncrement())).members);
-            rival = rivalConnections.oms(new Server(this, rivalLoop, () -> {}).members);
+            client = connections.oms(serve(loop, () -> beforeCall.accept(calls.getAndIncrement())));
+            rival = rivalConnections.oms(serve(rivalLoop, () -> {}));
+        }
+
+        private List<Member> serve(EventLoop on, Runnable first) throws IOException {
+            return new FakeLeader("oms-" + number, on, call -> {
+                        first.run();
+                        return answer(call.query(), call.body());
+                    })
+                    .members;
         }
 
         void apply(OmsChange change) {
@@ -215,40 +224,6 @@ class NewcomersTest {
             machine.onBlock(Streams.receipts(1, number), Block.of(Position.START, 1, receipts.view()), 1);
             return Writer.copyOf(query ? machine.onQuery(body) : machine.onCommand(body, 1));
         }
-    }
-
-    private static final class Server implements Link.Listener {
-        final List<Member> members;
-        private final Group group;
-        private final Runnable beforeCall;
-
-        Server(Group group, EventLoop loop, Runnable beforeCall) throws IOException {
-            this.group = group;
-            this.beforeCall = beforeCall;
-            Address address = new Address("127.0.0.1", PortBlock.onePort());
-            members = List.of(new Member("oms-" + group.number + "-a", address));
-            loop.call(() -> {
-                loop.network().listen(address, Link.MAX_FRAME_BYTES, this);
-                return address;
-            });
-        }
-
-        @Override
-        public void onFrame(Link link, DirectBuffer frame) {
-            NodeMessage reply = new NodeMessage.Leadership(1, true, members);
-            if (NodeMessage.CODEC.decode(frame) instanceof NodeMessage.Call call) {
-                beforeCall.run();
-                reply = new NodeMessage.Reply(call.call(), group.answer(call.query(), call.body()));
-            }
-            DirectBuffer bytes = NodeMessage.CODEC.encode(reply);
-            link.send(bytes, 0, bytes.capacity());
-        }
-
-        @Override
-        public void onOpen(Link link) {}
-
-        @Override
-        public void onClose(Link link, String cause) {}
     }
 
     private static final class Sink implements Outbox {

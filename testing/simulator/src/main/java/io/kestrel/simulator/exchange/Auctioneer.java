@@ -46,7 +46,6 @@ public final class Auctioneer {
     }
 
     private void tell(OmsChange change) {
-        IntStream.rangeClosed(1, exchange.shape().omsGroups())
-                .forEach(oms -> exchange.operator().change(oms, change));
+        exchange.operator().change(1, change);
     }
 }

@@ -1,0 +1,46 @@
+package io.kestrel.operations;
+
+import io.kestrel.client.OmsClient;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Settings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Takes the first group's {@link Settings} to another. Matching does that too, but a command must know that they have arrived. */
+public final class GroupSettings {
+    private GroupSettings() {}
+
+    /** Whether a group has started the rules under which settings have versions. */
+    public static boolean hasVersions(OmsClient group) {
+        return group.venue().rulesVersion() >= 6;
+    }
+
+    /** Returns false, having done nothing, unless both groups {@link #hasVersions have versions}. */
+    public static boolean copy(OmsClient first, OmsClient group) {
+        if (!hasVersions(first) || !hasVersions(group)) {
+            return false;
+        }
+        Map<Integer, Long> known = of(group).stream().collect(Collectors.toMap(Settings::instrument, Settings::version));
+        GroupListings.inBatches(
+                of(first).stream()
+                        .filter(settings -> settings.version() > known.getOrDefault(settings.instrument(), 0L))
+                        .toList(),
+                some -> group.change(new OmsChange.CopySettings(some)));
+        return true;
+    }
+
+    private static List<Settings> of(OmsClient group) {
+        List<Settings> all = new ArrayList<>();
+        for (boolean more = true; more; ) {
+            int from = all.isEmpty() ? 0 : all.get(all.size() - 1).instrument() + 1;
+            OmsReply.SettingsPage page = group.query(new OmsCall.GetSettings(from), OmsReply.SettingsPage.class);
+            all.addAll(page.settings());
+            more = page.more();
+        }
+        return all;
+    }
+}
