@@ -67,8 +67,7 @@ public sealed interface OmsChange {
             int instrument,
             TradingState state,
             @Since(5) boolean admissionFirst,
-            @Since(6) boolean finishesAlone)
-            implements OmsChange {
+            @Since(6) boolean finishesAlone) implements OmsChange {
         public SetTrading(int instrument, TradingState state, boolean admissionFirst) {
             this(instrument, state, admissionFirst, false);
         }
@@ -118,8 +117,9 @@ public sealed interface OmsChange {
      */
     @Tag(11)
     record CopyListings(
-            List<Asset> assets, List<Change.Listed> listings, @Since(6) List<Restriction> restrictions)
-            implements OmsChange {
+            List<Asset> assets,
+            List<Change.Listed> listings,
+            @Since(6) List<Restriction> restrictions) implements OmsChange {
         public CopyListings(List<Asset> assets, List<Change.Listed> listings) {
             this(assets, listings, List.of());
         }

@@ -1,6 +1,5 @@
 package io.kestrel.matching;
 
-import io.kestrel.protocol.Settings;
 import io.kestrel.matching.book.Batch;
 import io.kestrel.matching.book.BookTuning;
 import io.kestrel.matching.book.Item;
@@ -18,6 +17,7 @@ import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Rules;
+import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.machine.Directive;
 import io.kestrel.protocol.machine.MatchingCall;

@@ -216,8 +216,10 @@ class MatchingMachineTest {
         venue.machine.onBlock("orders-2-1", Venue.block(List.of(buy(1, GTC, 1, 1), buy(1, GTC, 1, 1))), 0);
         venue.machine.onBlock("orders-17-1", Venue.block(List.of(buy(2, GTC, 1, 1))), 0);
 
-        assertThat(venue.drain("receipts-1-2", Receipt.CODEC::read)).containsExactly(new Receipt(2, 1, 2, 0, RulesVersion.KNOWN));
-        assertThat(venue.drain("receipts-1-17", Receipt.CODEC::read)).containsExactly(new Receipt(17, 3, 1, 0, RulesVersion.KNOWN));
+        assertThat(venue.drain("receipts-1-2", Receipt.CODEC::read))
+                .containsExactly(new Receipt(2, 1, 2, 0, RulesVersion.KNOWN));
+        assertThat(venue.drain("receipts-1-17", Receipt.CODEC::read))
+                .containsExactly(new Receipt(17, 3, 1, 0, RulesVersion.KNOWN));
         assertThat(Stream.of("orders-17-1", "orders-1-11", "orders-x-1", "results-1")
                         .filter(venue.machine::receives))
                 .containsExactly("orders-17-1");

@@ -1,7 +1,5 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.SinceRules6;
-import io.kestrel.protocol.Settings;
 import io.kestrel.oms.admin.Administration;
 import io.kestrel.oms.admin.BustDesk;
 import io.kestrel.oms.admin.ListingDraft;
@@ -35,7 +33,9 @@ import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Rules;
+import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.SinceRules5;
+import io.kestrel.protocol.SinceRules6;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.machine.Notice;
 import io.kestrel.replication.Image;

@@ -52,7 +52,8 @@ class SharedSettingsTest {
         assertThat(listings(2)).isEqualTo(listings(1));
         assertThat(fees(2)).isEqualTo(FEES);
         assertThat(oms(2).venue())
-                .matches(venue -> venue.ordersPerSecond() == 7 && venue.openOrdersLimit() == 9 && venue.reportsTransfers());
+                .matches(venue ->
+                        venue.ordersPerSecond() == 7 && venue.openOrdersLimit() == 9 && venue.reportsTransfers());
         assertThat(oms(2).machine.alarms()).isEmpty();
     }
 
@@ -189,7 +190,8 @@ class SharedSettingsTest {
         decide(new OmsChange.Relist(1, "0.05", "2"));
 
         assertThat(listing(1, 5).instrument().symbol()).isEqualTo("I1");
-        assertThat(listing(1, 5).rules()).isEqualTo(new MarketRules(new Sizes(2, 25, 0, 0), 5_000, Phase.CONTINUOUS, false));
+        assertThat(listing(1, 5).rules())
+                .isEqualTo(new MarketRules(new Sizes(2, 25, 0, 0), 5_000, Phase.CONTINUOUS, false));
         assertThat(book(5)).isEqualTo(new BookCall.Standing(TradingState.OPEN, Phase.CONTINUOUS, 5_000, 24));
         assertThat(oms(1).venue().openOrders()).isZero();
         assertThat(oms(1).machine.alarms()).isEmpty();
@@ -242,7 +244,9 @@ class SharedSettingsTest {
 
         trade(1, 100);
 
-        assertThat(trader.reports(Report.Kind.CANCELLED)).singleElement().matches(report -> report.reason == CancelReason.UNFILLED);
+        assertThat(trader.reports(Report.Kind.CANCELLED))
+                .singleElement()
+                .matches(report -> report.reason == CancelReason.UNFILLED);
         assertThat(trader.openOrders()).isEmpty();
     }
 
@@ -281,7 +285,9 @@ class SharedSettingsTest {
         assertThat(book(1).reference()).isEqualTo(100);
         trader.send(stopAt(trader, 90));
         settle();
-        assertThat(trader.reports(Report.Kind.CANCELLED)).singleElement().matches(report -> report.reason == CancelReason.UNFILLED);
+        assertThat(trader.reports(Report.Kind.CANCELLED))
+                .singleElement()
+                .matches(report -> report.reason == CancelReason.UNFILLED);
     }
 
     @Test
@@ -299,7 +305,9 @@ class SharedSettingsTest {
         decide(new OmsChange.SeedLastPrices(List.of(new OmsChange.LastPrice(1, 100)), true));
         decide(new OmsChange.SeedLastPrices(List.of(new OmsChange.LastPrice(1, 7)), false));
 
-        assertThat(trader.reports(Report.Kind.CANCELLED)).singleElement().matches(report -> report.reason == CancelReason.UNFILLED);
+        assertThat(trader.reports(Report.Kind.CANCELLED))
+                .singleElement()
+                .matches(report -> report.reason == CancelReason.UNFILLED);
         assertThat(book(1).reference()).isEqualTo(100);
     }
 
@@ -361,7 +369,9 @@ class SharedSettingsTest {
     }
 
     private List<OmsReply.Listing> listings(int group) {
-        return oms(group).query(new OmsCall.GetInstruments(0), OmsReply.Instruments.class).listings();
+        return oms(group)
+                .query(new OmsCall.GetInstruments(0), OmsReply.Instruments.class)
+                .listings();
     }
 
     private OmsReply.Listing listing(int group, int instrument) {

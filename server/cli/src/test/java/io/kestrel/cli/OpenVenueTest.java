@@ -151,8 +151,7 @@ class OpenVenueTest {
             copy.expect("150=F 55=ETH-USD 31=3010.00 32=1.000 37=1-2");
             copy.expect("150=F 55=ETH-USD 31=3010.00 32=0.500 37=1-3");
             copy.expect("150=F 55=ETH-USD 31=3010.00 32=0.100 37=1-3");
-            assertThat(List.of(
-                            states.take(), states.take(), states.take(), states.take(), states.take()))
+            assertThat(List.of(states.take(), states.take(), states.take(), states.take(), states.take()))
                     .containsExactly(
                             "12 HALTED CONTINUOUS",
                             "13 HALTED CONTINUOUS",

@@ -1,13 +1,13 @@
 package io.kestrel.operations;
 
-import io.kestrel.protocol.Instrument;
-import io.kestrel.protocol.Phase;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.client.Waiting;
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsChange.SetTrading;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.Directive;
 import java.io.IOException;

@@ -1,13 +1,13 @@
 package io.kestrel.operations;
 
-import io.kestrel.protocol.TradingState;
-import io.kestrel.protocol.MarketRules;
-import io.kestrel.protocol.OmsReply;
 import io.kestrel.client.OmsClient;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change.Listed;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.MarketRules;
 import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.TradingState;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
@@ -57,11 +57,13 @@ public record GroupListings(List<Asset> assets, List<Listed> listings) {
         List<OmsReply.Listing> missing = Venue.instrumentsOf(first).stream()
                 .filter(listing -> !listed.contains(listing.instrument().id()))
                 .toList();
-        inBatches(less(first.assets(), theirs.assets), some -> group.change(new OmsChange.CopyListings(some, List.of())));
+        inBatches(
+                less(first.assets(), theirs.assets), some -> group.change(new OmsChange.CopyListings(some, List.of())));
         GroupSettings.copy(first, group);
         // The other group's orders must not reach a book ahead of its band, phase or halt.
         missing.stream()
-                .filter(listing -> listing.ownState() != TradingState.OPEN || !listing.rules().equals(MarketRules.NONE))
+                .filter(listing -> listing.ownState() != TradingState.OPEN
+                        || !listing.rules().equals(MarketRules.NONE))
                 .map(OmsReply.Listing::instrument)
                 .collect(Collectors.toMap(Instrument::matchingGroup, Instrument::id, Math::min))
                 .values()
@@ -77,7 +79,8 @@ public record GroupListings(List<Asset> assets, List<Listed> listings) {
                         .toList(),
                 listings.stream()
                         .filter(listing -> listing.ownState() != TradingState.OPEN)
-                        .map(listing -> new OmsChange.Restriction(listing.instrument().id(), listing.ownState()))
+                        .map(listing ->
+                                new OmsChange.Restriction(listing.instrument().id(), listing.ownState()))
                         .toList());
     }
 

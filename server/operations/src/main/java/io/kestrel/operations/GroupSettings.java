@@ -24,7 +24,8 @@ public final class GroupSettings {
         if (!hasVersions(first) || !hasVersions(group)) {
             return false;
         }
-        Map<Integer, Long> known = of(group).stream().collect(Collectors.toMap(Settings::instrument, Settings::version));
+        Map<Integer, Long> known =
+                of(group).stream().collect(Collectors.toMap(Settings::instrument, Settings::version));
         GroupListings.inBatches(
                 of(first).stream()
                         .filter(settings -> settings.version() > known.getOrDefault(settings.instrument(), 0L))

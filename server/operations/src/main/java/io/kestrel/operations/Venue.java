@@ -1,7 +1,5 @@
 package io.kestrel.operations;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
@@ -19,11 +17,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**

@@ -16,7 +16,8 @@ public final class FakeLeader implements Link.Listener {
     public final List<Member> members;
     private final Function<NodeMessage.Call, DirectBuffer> answers;
 
-    public FakeLeader(String group, EventLoop loop, Function<NodeMessage.Call, DirectBuffer> answers) throws IOException {
+    public FakeLeader(String group, EventLoop loop, Function<NodeMessage.Call, DirectBuffer> answers)
+            throws IOException {
         this.answers = answers;
         Address address = new Address("127.0.0.1", PortBlock.onePort());
         members = List.of(new Member(group + "-a", address));

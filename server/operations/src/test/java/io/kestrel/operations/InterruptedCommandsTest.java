@@ -2,10 +2,10 @@ package io.kestrel.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.ledger.record.Blocks;
 import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
+import io.kestrel.ledger.record.Blocks;
 import io.kestrel.matching.MatchingMachine;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.operations.verify.AgreementCheck;
@@ -66,7 +66,8 @@ final class InterruptedCommandsTest {
 
     InterruptedCommandsTest() throws IOException {
         for (int group : List.of(1, 2)) {
-            groups.add(connections.oms(new FakeLeader("oms-" + group, loop, call -> machines.answer(group, call)).members));
+            groups.add(connections.oms(
+                    new FakeLeader("oms-" + group, loop, call -> machines.answer(group, call)).members));
         }
     }
 
@@ -121,12 +122,16 @@ final class InterruptedCommandsTest {
             machines.recover();
 
             List<Object> left = view(1);
-            assertThat(left).as("after %d calls", calls).isIn(succeeded || !killed ? List.of(after) : List.of(before, after));
+            assertThat(left)
+                    .as("after %d calls", calls)
+                    .isIn(succeeded || !killed ? List.of(after) : List.of(before, after));
             // Only a new listing needs the repeat.
             assertThat(left).as("oms-2 after %d calls", calls).containsAll(view(2));
 
             command.accept(broadcast);
-            assertThat(List.of(view(1), view(2))).as("repeated after %d calls", calls).containsOnly(after);
+            assertThat(List.of(view(1), view(2)))
+                    .as("repeated after %d calls", calls)
+                    .containsOnly(after);
             assertThat(AgreementCheck.difference(groups)).isEmpty();
         }
     }
@@ -138,7 +143,8 @@ final class InterruptedCommandsTest {
         assertThat(succeeds(to -> to.list(NEW, true))).isFalse();
         assertThat(succeeds(to -> to.send(new OmsChange.Relist(1, "5", "1")))).isFalse();
         machines.recover();
-        assertThat(AgreementCheck.difference(groups)).contains("the state of instrument 3: HALTED in oms-1, but not listed in oms-2");
+        assertThat(AgreementCheck.difference(groups))
+                .contains("the state of instrument 3: HALTED in oms-1, but not listed in oms-2");
 
         broadcast.copyMarket();
 
@@ -192,11 +198,19 @@ final class InterruptedCommandsTest {
         OmsClient group = groups.get(number - 1);
         OmsReply.Venue venue = group.venue();
         List<Object> view = new ArrayList<>();
-        view.add(List.of(venue.state(), venue.ordersPerSecond(), venue.openOrdersLimit(), venue.reportsTransfers(), group.fees(0)));
+        view.add(List.of(
+                venue.state(),
+                venue.ordersPerSecond(),
+                venue.openOrdersLimit(),
+                venue.reportsTransfers(),
+                group.fees(0)));
         for (OmsReply.Listing listing : Venue.instrumentsOf(group)) {
             int id = listing.instrument().id();
             BookCall.Standing book = machines.standing(id);
-            assertThat(List.<Object>of(listing.state(), listing.rules().phase(), listing.rules().bandBps()))
+            assertThat(List.<Object>of(
+                            listing.state(),
+                            listing.rules().phase(),
+                            listing.rules().bandBps()))
                     .as("instrument %d in oms-%d and in matching", id, number)
                     .isEqualTo(List.<Object>of(book.state(), book.phase(), book.bandBps()));
             view.add(List.of(id, listing.instrument().tick(), listing.terms(), listing.rules(), book));
@@ -248,7 +262,8 @@ final class InterruptedCommandsTest {
                 return OmsReply.CODEC.encode(new OmsReply.Failed(NO_ANSWER));
             }
             OmsMachine machine = oms.get(group - 1);
-            DirectBuffer reply = Writer.copyOf(call.query() ? machine.onQuery(call.body()) : machine.onCommand(call.body(), timeMs));
+            DirectBuffer reply =
+                    Writer.copyOf(call.query() ? machine.onQuery(call.body()) : machine.onCommand(call.body(), timeMs));
             flow();
             return reply;
         }
@@ -279,7 +294,9 @@ final class InterruptedCommandsTest {
 
         private boolean deliver(String name, Machine receiver) {
             Block all = stream(name).block();
-            Block block = Blocks.slice(all, delivered.getOrDefault(name, 0L), all.last().id()).copy();
+            Block block = Blocks.slice(
+                            all, delivered.getOrDefault(name, 0L), all.last().id())
+                    .copy();
             delivered.put(name, all.last().id());
             if (block.count() > 0) {
                 receiver.onBlock(name, block, timeMs);

@@ -1,7 +1,5 @@
 package io.kestrel.reference;
 
-import java.math.RoundingMode;
-import java.math.BigDecimal;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.Phase;
@@ -11,7 +9,9 @@ import io.kestrel.protocol.SelfTrade;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.Directive;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -256,7 +256,11 @@ public final class ReferenceMatcher {
                 .multiply(BigDecimal.valueOf(reference))
                 .divide(new BigDecimal(former.nextTick()), 0, RoundingMode.HALF_EVEN)
                 .toBigInteger();
-        return reference == 0 ? 0 : ticks.max(BigInteger.ONE).min(BigInteger.valueOf(Long.MAX_VALUE)).longValue();
+        return reference == 0
+                ? 0
+                : ticks.max(BigInteger.ONE)
+                        .min(BigInteger.valueOf(Long.MAX_VALUE))
+                        .longValue();
     }
 
     private void followState(int omsGroup, Directive directive) {

@@ -1,14 +1,14 @@
 package io.kestrel.protocol.machine;
 
-import io.kestrel.protocol.Settings;
-import io.kestrel.protocol.Since;
-import java.util.List;
 import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Settings;
+import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Tag;
 import io.kestrel.protocol.TradingState;
+import java.util.List;
 
 /**
  * A message of an orders stream that is no request. It has a sequence and a receipt like one. Before its fifth
@@ -50,8 +50,11 @@ public sealed interface Directive {
      *     which a group under older rules answers all the same. A question about the venue that has none is told all that are kept
      */
     @Tag(1 << 3 | TAG_BITS)
-    record Restrict(int instrument, TradingState state, long place, @Since(6) List<Settings> settings)
-            implements Directive {
+    record Restrict(
+            int instrument,
+            TradingState state,
+            long place,
+            @Since(6) List<Settings> settings) implements Directive {
         public Restrict(int instrument, TradingState state, long place) {
             this(instrument, state, place, List.of());
         }
@@ -75,8 +78,12 @@ public sealed interface Directive {
      * @param lastPrice for a book that has none, or zero. The stops that it has reached enter
      */
     @Tag(3 << 3 | TAG_BITS)
-    record SetBand(int instrument, int bps, long reference, @Since(6) List<Former> former, @Since(6) long lastPrice)
-            implements Directive {
+    record SetBand(
+            int instrument,
+            int bps,
+            long reference,
+            @Since(6) List<Former> former,
+            @Since(6) long lastPrice) implements Directive {
         public SetBand(int instrument, int bps, long reference) {
             this(instrument, bps, reference, List.of(), 0);
         }

@@ -1,12 +1,12 @@
 package io.kestrel.protocol.machine;
 
-import io.kestrel.protocol.Settings;
-import io.kestrel.protocol.Since;
-import java.util.List;
 import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Settings;
+import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Tag;
 import io.kestrel.protocol.TradingState;
+import java.util.List;
 
 /** What a matching group tells an order-management group. It follows a {@link Receipt} for no orders, in the same message. */
 public sealed interface Notice {
@@ -20,8 +20,12 @@ public sealed interface Notice {
      * @param settings at most one, of the same instrument
      */
     @Tag(1)
-    record State(int instrument, TradingState state, long version, long answers, @Since(6) List<Settings> settings)
-            implements Notice {
+    record State(
+            int instrument,
+            TradingState state,
+            long version,
+            long answers,
+            @Since(6) List<Settings> settings) implements Notice {
         public State with(Settings kept) {
             return new State(instrument, state, version, answers, List.of(kept));
         }

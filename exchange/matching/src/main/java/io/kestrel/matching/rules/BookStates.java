@@ -1,12 +1,12 @@
 package io.kestrel.matching.rules;
 
-import java.util.List;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.Directive;
 import io.kestrel.protocol.machine.Notice;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Table;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -73,7 +73,8 @@ public final class BookStates {
     }
 
     public Notice.State describe(int instrument, long answers) {
-        return new Notice.State(instrument, stateOf(instrument), rows.get(rows.find(instrument, 0), VERSION), answers, List.of());
+        return new Notice.State(
+                instrument, stateOf(instrument), rows.get(rows.find(instrument, 0), VERSION), answers, List.of());
     }
 
     /** Returns whether there is a new version. */

@@ -1,13 +1,13 @@
 package io.kestrel.matching.rules;
 
-import io.kestrel.protocol.Steps;
-import java.math.RoundingMode;
 import io.kestrel.protocol.Band;
 import io.kestrel.protocol.Phase;
+import io.kestrel.protocol.Steps;
 import io.kestrel.protocol.machine.Directive;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
+import java.math.RoundingMode;
 import java.util.stream.IntStream;
 
 /** What each book has besides its orders: its last price, its band, its phase and its book of waiting stops. Only under the fifth rules. */
@@ -129,7 +129,8 @@ final class Markets {
 
     /** Whether it must be uncrossed and brought within its band before it takes another order. */
     boolean isUnsettled(int book) {
-        boolean waits = phase(book) == Phase.AUCTION || (phase(book) == Phase.POST_ONLY && get(book, UNCROSSING_DUE) != 0);
+        boolean waits =
+                phase(book) == Phase.AUCTION || (phase(book) == Phase.POST_ONLY && get(book, UNCROSSING_DUE) != 0);
         return get(book, UNSETTLED) != 0 && !waits;
     }
 

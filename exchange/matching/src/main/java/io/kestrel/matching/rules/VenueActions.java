@@ -1,11 +1,11 @@
 package io.kestrel.matching.rules;
 
-import io.kestrel.matching.book.RulesVersion;
 import io.kestrel.matching.book.Books;
 import io.kestrel.matching.book.Effort;
 import io.kestrel.matching.book.Item;
 import io.kestrel.matching.book.Orders;
 import io.kestrel.matching.book.Queues;
+import io.kestrel.matching.book.RulesVersion;
 import io.kestrel.protocol.Band;
 import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.Uncrossing;
@@ -40,7 +40,13 @@ public final class VenueActions {
     /** Names the order that a result is about. */
     private final Item subject = new Item();
 
-    VenueActions(Queues queues, Executions executions, Arrivals arrivals, BookStates states, Markets markets, RulesVersion ruleBook) {
+    VenueActions(
+            Queues queues,
+            Executions executions,
+            Arrivals arrivals,
+            BookStates states,
+            Markets markets,
+            RulesVersion ruleBook) {
         this.ruleBook = ruleBook;
         this.queues = queues;
         this.executions = executions;

@@ -3,14 +3,11 @@ package io.kestrel.oms.admin;
 import static io.kestrel.oms.tables.RefusedException.refuseIf;
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.protocol.Settings;
-import java.util.function.BooleanSupplier;
 import io.kestrel.oms.output.ChangeWriter;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.sessions.Logins;
 import io.kestrel.oms.tables.Accounts;
-import io.kestrel.oms.tables.MarketSettings;
 import io.kestrel.oms.tables.Occupancy;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.RecordShare;
@@ -20,7 +17,6 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Change;
-import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -37,11 +33,11 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.AuditEntry;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
-import io.kestrel.protocol.TradingState;
-import io.kestrel.protocol.machine.Directive;
+import io.kestrel.protocol.Settings;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -174,7 +170,8 @@ public final class Administration {
         } else if (change instanceof SetLimits limits) {
             setFor(
                     limits.account(),
-                    () -> limits.equals(new SetLimits(0, defaults().ordersPerSecond(), defaults().openOrders())),
+                    () -> limits.equals(new SetLimits(
+                            0, defaults().ordersPerSecond(), defaults().openOrders())),
                     () -> setLimits(limits));
         } else if (change instanceof OmsChange.SetFees fees) {
             matching.requireRules5();
@@ -187,7 +184,10 @@ public final class Administration {
         } else if (change instanceof OmsChange.BustTrade trade) {
             busts.begin(trade.bust());
         } else if (change instanceof OmsChange.ReportTransfers report) {
-            setFor(0, () -> report.on() == defaults().reportsTransfers(), () -> state.venue.setReportsTransfers(report.on()));
+            setFor(
+                    0,
+                    () -> report.on() == defaults().reportsTransfers(),
+                    () -> state.venue.setReportsTransfers(report.on()));
         } else if (change instanceof OmsChange.SetCapacity set) {
             refuseIf(!state.venue.hasRules2(), "capacities need version 2 of the rules");
             state.capacities.set(set.table(), set.rows(), set.ignoreMemory());

@@ -1,6 +1,5 @@
 package io.kestrel.oms.admin;
 
-import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.FeeRates;
@@ -16,6 +15,7 @@ import io.kestrel.protocol.OmsChange.SetSupplyCap;
 import io.kestrel.protocol.OmsChange.SetTrading;
 import io.kestrel.protocol.OmsChange.StopAccount;
 import io.kestrel.protocol.OmsChange.Transfer;
+import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.Sizes;
 import java.util.List;
 import java.util.Locale;

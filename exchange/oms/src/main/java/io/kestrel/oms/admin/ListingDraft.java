@@ -82,7 +82,10 @@ public final class ListingDraft {
     List<Change.Event> replace(int oldId, Instrument next) {
         Listed old = venue.listing(oldId);
         draftListings.put(
-                oldId, new Listed(old.instrument(), new Terms(old.terms().baseUnits(), old.terms().quoteUnits(), true)));
+                oldId,
+                new Listed(
+                        old.instrument(),
+                        new Terms(old.terms().baseUnits(), old.terms().quoteUnits(), true)));
         return list(List.of(next));
     }
 
@@ -276,7 +279,8 @@ public final class ListingDraft {
 
     static void checkSteps(String name, String tick, String lot) {
         refuseIf(
-                !POSITIVE_DECIMAL.matcher(tick).matches() || !POSITIVE_DECIMAL.matcher(lot).matches(),
+                !POSITIVE_DECIMAL.matcher(tick).matches()
+                        || !POSITIVE_DECIMAL.matcher(lot).matches(),
                 name + " needs a tick and a lot that are positive decimals, such as 0.01");
     }
 

@@ -1,6 +1,5 @@
 package io.kestrel.oms.funds;
 
-import io.kestrel.protocol.Settings;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
@@ -14,6 +13,7 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.machine.Notice;
 import io.kestrel.protocol.machine.PaddedCopy;
 import io.kestrel.protocol.machine.Receipt;

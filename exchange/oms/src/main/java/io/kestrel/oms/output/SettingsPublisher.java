@@ -61,7 +61,10 @@ public final class SettingsPublisher {
             matchingGroups.forEach(states::greet);
         } else if (!matchingGroups.isEmpty() || !settings.of(0).equals(UNSET)) {
             onChanged(0);
-            state.markets.instruments().filter(id -> venue.matchingGroup(id) != 0).forEach(this::onChanged);
+            state.markets
+                    .instruments()
+                    .filter(id -> venue.matchingGroup(id) != 0)
+                    .forEach(this::onChanged);
         }
     }
 }

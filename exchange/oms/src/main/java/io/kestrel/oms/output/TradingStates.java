@@ -1,11 +1,11 @@
 package io.kestrel.oms.output;
 
-import io.kestrel.protocol.Settings;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.SentRequests;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.Directive;
 import io.kestrel.protocol.machine.Notice;

@@ -2,8 +2,6 @@ package io.kestrel.oms.tables;
 
 import static io.kestrel.oms.tables.RefusedException.refuseIf;
 
-import io.kestrel.protocol.TradingState;
-import java.util.stream.IntStream;
 import io.kestrel.oms.runs.Incoming;
 import io.kestrel.protocol.Band;
 import io.kestrel.protocol.MarketRules;
@@ -12,12 +10,14 @@ import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Sizes;
+import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.Directive;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 import io.kestrel.state.Table;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Each instrument's {@link MarketRules}. This group applies the sizes. It only shows the band and the phase, which matching applies. */
 @SuppressWarnings("EnumOrdinal") // Stored as on the wire.

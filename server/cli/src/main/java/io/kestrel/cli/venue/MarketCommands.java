@@ -165,7 +165,8 @@ public final class MarketCommands {
         @Override
         String change(Cluster cluster, OmsReply.Listing listing) throws IOException {
             new LastPrices(cluster).seed();
-            OmsReply.Listing next = cluster.venue().relist(instrument, tick, lot == null ? listing.instrument().lot() : lot);
+            OmsReply.Listing next = cluster.venue()
+                    .relist(instrument, tick, lot == null ? listing.instrument().lot() : lot);
             return "is delisted, and " + next.instrument().symbol() + " is instrument "
                     + next.instrument().id() + (next.ownState() == TradingState.OPEN ? "" : ", which resume opens");
         }

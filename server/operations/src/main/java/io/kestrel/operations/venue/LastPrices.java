@@ -1,9 +1,5 @@
 package io.kestrel.operations.venue;
 
-import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.Rules;
-import io.kestrel.operations.Maintenance;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.ledger.database.Ledgers;
@@ -13,11 +9,14 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.GroupSettings;
 import io.kestrel.operations.LedgerRecord;
+import io.kestrel.operations.Maintenance;
 import io.kestrel.operations.verify.Drain;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import java.io.IOException;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /** After an upgrade, gives the books the last prices that older rules did not keep. Bands and stops rest on them. */
@@ -68,7 +68,8 @@ public final class LastPrices {
         try {
             send(Ledgers.all(cluster.config()).isEmpty() ? List.of() : recorded());
         } catch (KestrelException e) {
-            throw new KestrelException("the books have yet to get their last prices from the record: " + e.getMessage(), e);
+            throw new KestrelException(
+                    "the books have yet to get their last prices from the record: " + e.getMessage(), e);
         }
     }
 
@@ -103,7 +104,11 @@ public final class LastPrices {
     private boolean hasRules6(String group) throws IOException {
         AtomicInteger started = new AtomicInteger();
         new Maintenance(cluster, line -> {})
-                .askLeader(group, leader -> started.set(Rules.CODEC.decode(leader.control(NodeMessage.GetRules::new, TIMEOUT)).started()));
+                .askLeader(
+                        group,
+                        leader -> started.set(Rules.CODEC
+                                .decode(leader.control(NodeMessage.GetRules::new, TIMEOUT))
+                                .started()));
         return started.get() >= 6;
     }
 

@@ -32,7 +32,8 @@ public final class AgreementCheck {
         Map<String, Object> first = groups.size() > 1 ? viewOf(groups.get(0)) : Map.of();
         for (int number = 2; number <= groups.size(); number++) {
             Map<String, Object> other = viewOf(groups.get(number - 1));
-            for (String what : Stream.concat(first.keySet().stream(), other.keySet().stream()).toList()) {
+            for (String what : Stream.concat(first.keySet().stream(), other.keySet().stream())
+                    .toList()) {
                 Object own = first.getOrDefault(what, "not listed");
                 Object theirs = other.getOrDefault(what, "not listed");
                 if (!own.equals(theirs)) {
