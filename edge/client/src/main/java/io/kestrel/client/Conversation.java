@@ -29,7 +29,7 @@ public abstract sealed class Conversation permits TraderSession, BrokerSession {
 
     private static final int MAX_QUERIES = 1_024;
     static final int FRAME_BYTES = TraderMessage.MAX_FRAME_BYTES - Writer.MAX_MESSAGE_BYTES;
-    private static final long TELL_CLOCK_NS = 30_000_000_000L;
+    private static final long TELL_CLOCK_NS = 1_000_000_000;
     private static final long FIRST_RETRY_NS = 10_000_000;
     private static final long LAST_RETRY_NS = 1_000_000_000;
     private static final long LEAST_HANDSHAKE_NS = 1_000_000_000;
@@ -109,11 +109,13 @@ public abstract sealed class Conversation permits TraderSession, BrokerSession {
     }
 
     void onOpen(GatewayConnection opened) {
-        toldClockNs = loop.platform.nanoTime();
+        long nowNs = loop.platform.nanoTime();
+        // A gateway that was slow to read the logon shortens deadlines until it has another reading.
+        toldClockNs = nowNs - TELL_CLOCK_NS;
         opened.send(logon(
                 TraderMessage.Logon.token(client, attempts),
                 takesOver,
-                options.deadlineMs() == 0 ? 0 : loop.clockMsAt(toldClockNs)));
+                options.deadlineMs() == 0 ? 0 : loop.clockMsAt(nowNs)));
     }
 
     void onAdmitted(boolean takesDeadlines) {

@@ -1,5 +1,7 @@
 package io.kestrel.fix;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.kestrel.platform.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,8 +61,8 @@ final class Engine {
     /** The library queues, without a limit, messages that come before their turn. */
     private static final int QUEUED_SEQUENCES = 16;
 
-    /** Ticks come five times as often, unless the gateway itself has stood still. */
-    private static final long STALL_MS = 1_000;
+    /** No deadline is as long, and a time that is no further back fits in nanoseconds. */
+    private static final long MOST_RESEND_AGE_MS = TimeUnit.DAYS.toMillis(100);
 
     private static final List<String> FIELD_STARTS =
             IntStream.range(0, 128).mapToObj(Engine::startOf).toList();
@@ -99,13 +101,14 @@ final class Engine {
     private final long intervalMs;
     private long receivedMs;
     private long beatMs;
-    private long tickedMs;
-    /** The longest that the next message can have had to wait. Those behind a waiting one wait in the socket, unseen. */
-    private long waitedMs;
-    /** How far the trader's clock lags, by the age of the latest message that did not wait. */
-    private long lagMs;
+    private final Waits waits = new Waits();
 
-    private boolean knowsLag;
+    /** Since when the message that is being received has waited. */
+    private long waitingSinceMs;
+
+    /** By sequence number, when the time began to run for the messages that wait in the library for a gap to be filled. */
+    private final Map<Integer, Long> queuedSinceMs = new HashMap<>();
+
     private @Nullable Orders orders;
     /** Whether it is logged on, with no gap and no logout. The library has then yet to hear of the two times that follow, unless they are zero. */
     private boolean calm;
@@ -133,7 +136,6 @@ final class Engine {
         this.venueId = field(logon, TargetCompID.FIELD);
         this.logon = logon;
         this.clock = clock;
-        this.tickedMs = clock.steadyMs();
         SessionSettings settings = new SessionSettings();
         settings.setString(SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
         settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
@@ -185,19 +187,20 @@ final class Engine {
         orders = taker;
     }
 
-    void receive(String text) {
+    /** Takes a message that reached the socket no earlier than {@code arrivedNs}. */
+    void receive(String text, long arrivedNs) {
         receivedMs = clock.steadyMs();
-        if (receivedMs - tickedMs > STALL_MS) {
-            countWait(receivedMs, true);
-        }
+        waitingSinceMs = clock.steadyMsAt(arrivedNs);
         try {
             if (calm && orders != null && takeIfUsual(text, orders)) {
                 return;
             }
             Message message = MessageUtils.parse(session, text);
             holdIfLogout(message);
-            allowForWait(message.getHeader());
+            noteWait(message.getHeader());
             if (isWorthQueueing(message)) {
+                noteIfEarly(message);
+                allowForWait(message.getHeader());
                 timed().next(message);
                 settle();
             }
@@ -213,6 +216,7 @@ final class Engine {
     }
 
     private boolean takeIfUsual(String text, Orders taker) throws IOException {
+        long emptyMs = waitingSinceMs;
         UsualOrders.Order order = UsualOrders.read(text);
         try {
             if (order == null
@@ -222,9 +226,10 @@ final class Engine {
                     || !order.fields().is(TargetCompID.FIELD, venueId)) {
                 return false;
             }
-            onAge(receivedMs - order.sentMs());
+            waitingSinceMs = waits.sinceMs(order.sentMs(), waitingSinceMs, receivedMs);
             taker.take(order.fields());
         } catch (FieldNotFound | IncorrectTagValue | UnsupportedMessageType e) {
+            waitingSinceMs = emptyMs;
             return false;
         }
         store.incrNextTargetMsgSeqNum();
@@ -302,7 +307,6 @@ final class Engine {
     /** Sends heartbeats, and gives up on a silent trader. One whose {@code messagesWait} for their turn is not silent. */
     void tick(boolean messagesWait) {
         long nowMs = clock.steadyMs();
-        countWait(nowMs, messagesWait || nowMs - tickedMs > STALL_MS);
         if (messagesWait && nowMs - receivedMs >= intervalMs) {
             // The library cannot be told so, and sends no heartbeat once it has given up.
             if (session.isLoggedOn() && nowMs - beatMs >= intervalMs) {
@@ -320,21 +324,23 @@ final class Engine {
         }
     }
 
-    private void countWait(long nowMs, boolean mayHaveWaited) {
-        waitedMs += mayHaveWaited ? nowMs - tickedMs : 0;
-        tickedMs = nowMs;
+    /**
+     * When the time began to run for the message whose turn it is: at its arrival, or for a resend earlier by the time between its two
+     * sendings.
+     */
+    long sinceNs(Inbound header) throws FieldNotFound {
+        Long queuedMs = queuedSinceMs.isEmpty() ? null : queuedSinceMs.get(header.getInt(MsgSeqNum.FIELD));
+        long sinceMs = waitingSinceMs - resendAgeMs(header);
+        return clock.nanoTimeAt(queuedMs == null ? sinceMs : Math.min(queuedMs, sinceMs));
     }
 
-    /**
-     * How long ago the message that is being received was first sent. No two clocks are compared: it is what the message has waited
-     * for this gateway, and for a resend the time between its two sendings.
-     */
-    long ageMs(Inbound header) throws FieldNotFound {
+    private static long resendAgeMs(Inbound header) throws FieldNotFound {
         if (!header.isSetField(OrigSendingTime.FIELD)) {
-            return waitedMs;
+            return 0;
         }
-        long sentMs = epochMs(header.getUtcTimeStamp(SendingTime.FIELD));
-        return waitedMs + Math.max(0, sentMs - epochMs(header.getUtcTimeStamp(OrigSendingTime.FIELD)));
+        long ageMs = epochMs(header.getUtcTimeStamp(SendingTime.FIELD))
+                - epochMs(header.getUtcTimeStamp(OrigSendingTime.FIELD));
+        return Math.max(0, Math.min(ageMs, MOST_RESEND_AGE_MS));
     }
 
     void close() {
@@ -367,6 +373,9 @@ final class Engine {
 
     /** Call it once the library has returned. */
     private void settle() {
+        if (!queuedSinceMs.isEmpty()) {
+            queuedSinceMs.keySet().retainAll(state.getQueuedSeqNums());
+        }
         calm = session.isLoggedOn()
                 && session.hasResponder()
                 && !state.isLogoutSent()
@@ -393,32 +402,37 @@ final class Engine {
         return message.toString();
     }
 
-    /** The library judges a message's age at its turn, and ends the session for one of two minutes. */
-    private void allowForWait(Message.Header header) throws FieldNotFound {
-        if (!header.isSetField(SendingTime.FIELD)) {
-            return;
-        }
+    private void noteWait(Message.Header header) {
         try {
-            LocalDateTime sent = header.getUtcTimeStamp(SendingTime.FIELD);
-            long ageMs = receivedMs - epochMs(sent);
-            if (onAge(ageMs) && ageMs > HALF_MOST_AGE_MS) {
-                header.setUtcTimeStamp(SendingTime.FIELD, sent.plus(Duration.ofMillis(waitedMs)), true);
-            }
-        } catch (FieldException malformed) {
+            long sentMs = epochMs(header.getUtcTimeStamp(SendingTime.FIELD));
+            waitingSinceMs = waits.sinceMs(sentMs, waitingSinceMs, receivedMs);
+        } catch (FieldNotFound | FieldException malformed) {
             // The library rejects it.
         }
     }
 
-    /** Returns whether the message may have waited for this gateway. */
-    private boolean onAge(long ageMs) {
-        if (waitedMs == 0 || !knowsLag) {
-            knowsLag = true;
-            lagMs = ageMs;
-            return false;
+    private void noteIfEarly(Message message) {
+        try {
+            int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
+            if (sequence > session.getExpectedTargetNum()) {
+                queuedSinceMs.merge(sequence, waitingSinceMs - resendAgeMs(Inbound.of(message)), Math::min);
+            }
+        } catch (FieldNotFound | FieldException malformed) {
+            // The library rejects it.
         }
-        // Those behind it were sent later, so they have waited no longer.
-        waitedMs = Math.min(waitedMs, Math.max(0, ageMs - lagMs));
-        return true;
+    }
+
+    /** The library judges a message's age at its turn, and ends the session for one of two minutes. */
+    private void allowForWait(Message.Header header) {
+        try {
+            LocalDateTime sent = header.getUtcTimeStamp(SendingTime.FIELD);
+            if (receivedMs - epochMs(sent) > HALF_MOST_AGE_MS) {
+                header.setUtcTimeStamp(
+                        SendingTime.FIELD, sent.plus(Duration.ofMillis(receivedMs - waitingSinceMs)), true);
+            }
+        } catch (FieldNotFound | FieldException malformed) {
+            // The library rejects it.
+        }
     }
 
     private static long epochMs(LocalDateTime utc) {

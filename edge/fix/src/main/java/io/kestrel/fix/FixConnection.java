@@ -64,6 +64,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     private final Runnable onSaved = this::serveSoon;
     private final long token;
     private String logon = "";
+    private long logonArrivedNs;
     private @Nullable FixSession conversation;
     /** The logon is answered after this report, the last that an earlier gateway can have sent ahead. */
     private long replayThrough;
@@ -94,6 +95,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
             }
         }
         logon = message;
+        logonArrivedNs = arrivedNs();
         if (!Engine.field(message, MsgType.FIELD).equals(MsgType.LOGON)) {
             throw new MalformedException("the first message must be a Logon");
         }
@@ -206,7 +208,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         String asked = Engine.field(logon, DEADLINE_MS);
         long deadlineMs = asked.isEmpty() ? Request.DEFAULT_DEADLINE_MS : Long.parseLong(asked);
         if (deadlineMs != 0) {
-            loaded.setDeadlines(ageMs -> session().deadlineIn(deadlineMs - ageMs));
+            loaded.setDeadlines(sinceNs -> session().deadlineAfter(sinceNs, deadlineMs));
         }
         loaded.takeTermsWhile(session()::takesTerms);
         conversation = loaded;
@@ -221,7 +223,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         open = true;
         startPulse(1_000 * Integer.parseInt(Engine.field(logon, HeartBtInt.FIELD)), () -> {});
         try {
-            conversation().receive(logon);
+            conversation().receive(logon, logonArrivedNs);
         } catch (MalformedException e) {
             endLater(CloseCause.MALFORMED, String.valueOf(e.getMessage()));
         }
@@ -281,7 +283,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
 
     @Override
     protected void onMessage(String message) {
-        if (!conversation().receive(message)) {
+        if (!conversation().receive(message, arrivedNs())) {
             session().onWaste();
         }
     }

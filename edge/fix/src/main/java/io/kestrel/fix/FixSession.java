@@ -69,7 +69,7 @@ final class FixSession extends ApplicationAdapter {
 
     private final Map<Long, OmsReply.Order> snapshot = new TreeMap<>();
     private @Nullable Engine engine;
-    private LongUnaryOperator deadlineByAge = ageMs -> 0;
+    private LongUnaryOperator deadlineSince = sinceNs -> 0;
     private long probedIndex;
     private long probedNs;
     private int credit;
@@ -109,9 +109,9 @@ final class FixSession extends ApplicationAdapter {
         probedNs = restored && !arrival.resets() ? nowNs - PROBE_NS : nowNs;
     }
 
-    /** From a message's age, the function gives its deadline in the log's time, or zero for none. */
-    void setDeadlines(LongUnaryOperator byAgeMs) {
-        deadlineByAge = byAgeMs;
+    /** From when a message's time began to run, the function gives its deadline in the log's time, or zero for none. */
+    void setDeadlines(LongUnaryOperator bySinceNs) {
+        deadlineSince = bySinceNs;
     }
 
     /** The newer kinds of order are taken once order management knows them. */
@@ -128,9 +128,9 @@ final class FixSession extends ApplicationAdapter {
     }
 
     /** Returns false if the message is one of too many that lead to no request. Each request pays for one. */
-    boolean receive(String message) {
+    boolean receive(String message, long arrivedNs) {
         long before = entry.lastRequest();
-        store.answer(() -> engine().receive(message));
+        store.answer(() -> engine().receive(message, arrivedNs));
         while (!carriedOver.isEmpty() && engine().isLoggedOn()) {
             outbox.submit(named(carriedOver.remove()), sessionNotes.nextSave());
         }
@@ -340,7 +340,7 @@ final class FixSession extends ApplicationAdapter {
         if (sessionNotes.isDropCopy()) {
             throw new UnsupportedMessageType();
         }
-        entry.setDeadline(deadlineByAge.applyAsLong(engine().ageMs(message)));
+        entry.setDeadline(deadlineSince.applyAsLong(engine().sinceNs(message)));
         entry.onMessage(message);
     }
 

@@ -65,6 +65,14 @@ final class SessionClock {
     }
 
     long steadyMs() {
-        return startMs + TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong() - startNs);
+        return steadyMsAt(nanoTime.getAsLong());
+    }
+
+    long steadyMsAt(long timeNs) {
+        return startMs + Math.floorDiv(timeNs - startNs, 1_000_000);
+    }
+
+    long nanoTimeAt(long steadyMs) {
+        return startNs + TimeUnit.MILLISECONDS.toNanos(steadyMs - startMs);
     }
 }

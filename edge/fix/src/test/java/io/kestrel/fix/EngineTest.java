@@ -31,6 +31,9 @@ class EngineTest {
     private final HeldOutput outbox = new HeldOutput(sessionNotes);
     private Engine engine;
     private long elapsedMs;
+    /** When the socket was last empty. */
+    private long emptyMs;
+
     private long stepMs;
     private int sequence;
 
@@ -42,7 +45,7 @@ class EngineTest {
         var clock =
                 new SessionClock(() -> START_MS + elapsedMs + stepMs, () -> TimeUnit.MILLISECONDS.toNanos(elapsedMs));
         engine = new Engine(logon.toString(), 1, clock, new MemoryStore(), new ApplicationAdapter(), outbox);
-        engine.receive(logon.toString());
+        receive(logon.toString());
         assertThat(sent()).contains("35=A");
     }
 
@@ -58,7 +61,7 @@ class EngineTest {
         stepMs = byMs;
         pass(1_000);
         assertThat(sent()).isEmpty();
-        engine.receive(fromTrader(MsgType.HEARTBEAT, 0).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, 0).toString());
         pass(5_000);
         assertThat(sent()).contains("35=0");
         assertThat(outbox.isDisconnected()).isFalse();
@@ -74,7 +77,7 @@ class EngineTest {
             engine.tick(true);
             assertThat(sent()).contains("35=0");
         }
-        engine.receive(fromTrader(MsgType.HEARTBEAT, 45_000).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, 45_000).toString());
         pass(1_000);
 
         assertThat(outbox.isDisconnected()).isFalse();
@@ -82,7 +85,7 @@ class EngineTest {
 
     @Test
     void aMessageThatIsMinutesOldStillEndsTheSession() {
-        engine.receive(fromTrader(MsgType.HEARTBEAT, 180_000).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, 180_000).toString());
         assertThat(sent()).contains("373=10", "35=5");
     }
 
@@ -92,11 +95,11 @@ class EngineTest {
             elapsedMs += 5_000;
             engine.tick(true);
         }
-        engine.receive(fromTrader(MsgType.HEARTBEAT, 200_000).toString());
-        engine.receive(fromTrader(MsgType.HEARTBEAT, 0).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, 200_000).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, 0).toString());
         assertThat(sent()).doesNotContain("373=10");
 
-        engine.receive(fromTrader(MsgType.HEARTBEAT, 330_000).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, 330_000).toString());
         assertThat(sent()).contains("373=10", "35=5");
     }
 
@@ -105,23 +108,24 @@ class EngineTest {
         for (int wait = 0; wait < 40; wait++) {
             elapsedMs += 5_000;
             engine.tick(true);
-            engine.receive(fromTrader(MsgType.HEARTBEAT, 5_000).toString());
+            receive(fromTrader(MsgType.HEARTBEAT, 5_000).toString());
+            emptyMs = elapsedMs;
         }
         assertThat(sent()).doesNotContain("373=10");
 
-        engine.receive(fromTrader(MsgType.HEARTBEAT, 130_000).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, 130_000).toString());
         assertThat(sent()).contains("373=10", "35=5");
     }
 
     @Test
     void aSlowClockKeepsNoAllowance() {
-        engine.receive(fromTrader(MsgType.HEARTBEAT, 100_000).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, 100_000).toString());
         elapsedMs += 100_000;
         engine.tick(true);
-        engine.receive(fromTrader(MsgType.HEARTBEAT, 100_000).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, 100_000).toString());
         pass(1_000);
         assertThat(sent()).doesNotContain("373=10");
-        engine.receive(fromTrader(MsgType.HEARTBEAT, 200_000).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, 200_000).toString());
 
         assertThat(sent()).contains("373=10");
     }
@@ -129,20 +133,20 @@ class EngineTest {
     @ParameterizedTest
     @ValueSource(longs = {100_000, -100_000})
     void aFirmWhoseClockIsOffIsExcusedItsWholeWait(long lagMs) {
-        engine.receive(fromTrader(MsgType.HEARTBEAT, lagMs).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, lagMs).toString());
         elapsedMs += 300_000;
         engine.tick(true);
-        engine.receive(fromTrader(MsgType.HEARTBEAT, lagMs + 300_000).toString());
-        engine.receive(fromTrader(MsgType.HEARTBEAT, lagMs + 299_000).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, lagMs + 300_000).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, lagMs + 299_000).toString());
 
         assertThat(sent()).doesNotContain("373=10");
     }
 
     @Test
     void theAnswerToTheGatewaysLogoutEndsTheSessionInSilence() {
-        engine.receive(fromTrader(MsgType.HEARTBEAT, 180_000).toString());
+        receive(fromTrader(MsgType.HEARTBEAT, 180_000).toString());
         assertThat(sent()).contains("35=5");
-        engine.receive(fromTrader(MsgType.LOGOUT, 0).toString());
+        receive(fromTrader(MsgType.LOGOUT, 0).toString());
 
         assertThat(engine.logoutSequence()).isZero();
         assertThat(outbox.isDisconnected()).isTrue();
@@ -151,7 +155,7 @@ class EngineTest {
 
     @Test
     void aLogoutThatIsItselfTooOldGetsOneLogout() {
-        engine.receive(fromTrader(MsgType.LOGOUT, 180_000).toString());
+        receive(fromTrader(MsgType.LOGOUT, 180_000).toString());
         engine.answerLogout();
 
         assertThat(sent()).containsOnlyOnce("\u000135=5");
@@ -162,7 +166,7 @@ class EngineTest {
         elapsedMs += 200_000;
         for (int message = 0; message < 100; message++) {
             engine.tick(true);
-            engine.receive(fromTrader(MsgType.HEARTBEAT, elapsedMs - message).toString());
+            receive(fromTrader(MsgType.HEARTBEAT, elapsedMs - message).toString());
             elapsedMs += 4_000;
         }
 
@@ -185,18 +189,24 @@ class EngineTest {
         sequence = 500_000_000;
         reset.setInt(NewSeqNo.FIELD, sequence + 1);
         long beforeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        engine.receive(reset.toString());
+        receive(reset.toString());
         long usedNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beforeNs;
         Message probe = fromTrader(MsgType.TEST_REQUEST, 0);
         probe.setString(TestReqID.FIELD, "after");
-        engine.receive(probe.toString());
+        receive(probe.toString());
 
         assertThat(sent()).contains("112=after").doesNotContain("35=2");
         assertThat(TimeUnit.NANOSECONDS.toMillis(usedNs)).isLessThan(200);
     }
 
+    private void receive(String message) {
+        engine.receive(message, TimeUnit.MILLISECONDS.toNanos(emptyMs));
+    }
+
+    /** With nothing in the socket. */
     private void pass(long ms) {
         elapsedMs += ms;
+        emptyMs = elapsedMs;
         engine.tick(false);
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.fix;
 
+import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.gateway.session.listing.FixedListings;
@@ -36,6 +37,8 @@ final class Firm implements AutoCloseable {
     long othersRequests;
     long lastReport;
     long nowNs;
+    /** How long each message has been in the gateway's socket when it is read. */
+    long waitMs;
     /** Whether the gateway has been quiet for long enough before each turn to save all that has changed. */
     boolean rests = true;
     /** Comes before a logon is answered. */
@@ -65,7 +68,7 @@ final class Firm implements AutoCloseable {
             opened.onReportsLost();
         }
         replay.accept(opened);
-        opened.receive(logon);
+        opened.receive(logon, System.nanoTime());
         if (lost) {
             opened.onSnapshot(
                     new TraderMessage.Snapshot(lastRequest, lastReport, 0, List.of(), List.of(), false, List.of()));
@@ -79,7 +82,7 @@ final class Firm implements AutoCloseable {
     }
 
     Firm send(String type, String fields) {
-        conversation().receive(message(type, fields));
+        conversation().receive(message(type, fields), System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(waitMs));
         return this;
     }
 

@@ -202,7 +202,7 @@ class FixSessionTest {
 
     @Test
     void aRequestKeepsItsDeadlineThroughAReconnectAndAResend() throws Exception {
-        firm.logOn(RESET).conversation().setDeadlines(ageMs -> 1_000_000 - ageMs);
+        firm.logOn(RESET).conversation().setDeadlines(FixSessionTest::millionLessAge);
         LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC);
         DateTimeFormatter format = DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS");
         firm.buy("11=a")
@@ -217,6 +217,35 @@ class FixSessionTest {
                 .satisfiesExactly(
                         first -> assertThat(first).isBetween(999_000L, 1_000_000L),
                         resent -> assertThat(resent).isBetween(992_000L, 993_000L));
+    }
+
+    @Test
+    void anOrdersWaitInTheSocketCountsTowardsItsDeadlineAndNotTowardsTheNextOnes() throws Exception {
+        firm.logOn(RESET).conversation().setDeadlines(FixSessionTest::millionLessAge);
+        firm.waitMs = 70_000;
+        firm.buy("11=a");
+        firm.waitMs = 0;
+        firm.buy("11=b").read("");
+
+        assertThat(firm.submitted.get(0).deadlineMs).isBetween(920_000L, 930_000L);
+        assertThat(firm.submitted.get(1).deadlineMs).isBetween(990_000L, 1_000_000L);
+    }
+
+    @Test
+    void anOrdersWaitBehindAGapCountsTowardsItsDeadline() throws Exception {
+        firm.logOn(RESET).conversation().setDeadlines(FixSessionTest::millionLessAge);
+        int lost = firm.nextSequence++;
+        firm.waitMs = 70_000;
+        firm.buy("11=a");
+        firm.waitMs = 0;
+        firm.nextSequence = lost;
+        firm.send("0", "").read("");
+
+        assertThat(firm.submitted.get(0).deadlineMs).isBetween(920_000L, 930_000L);
+    }
+
+    private static long millionLessAge(long sinceNs) {
+        return 1_000_000 - (System.nanoTime() - sinceNs) / 1_000_000;
     }
 
     @ParameterizedTest

@@ -38,17 +38,28 @@ final class BinaryConnection implements BrokerPort {
     private final Sessions sessions;
     private final Scratch scratch;
     private final Link link;
+    private final Polls.Socket socket;
+    private final HeldFrames held;
     private final long openedNs;
     private final Timers.Deadline logonDeadline;
     private @Nullable BaseSession session;
     private @Nullable Pulse pulse;
     private boolean hasClock;
+    private boolean cancelsOnDisconnect;
     private boolean paused;
+
+    /** Whether frames are read in spite of a pause, and held. */
+    private boolean readsAhead;
+
+    private boolean deaf;
+    private boolean linkClosed;
     private boolean reassuring;
     private boolean lastWasLate;
     private boolean closed;
 
-    BinaryConnection(Platform platform, Sessions sessions, Scratch scratch, Link link) {
+    BinaryConnection(Platform platform, Sessions sessions, Scratch scratch, Link link, Polls.Socket socket, HeldFrames held) {
+ this.socket = socket;
+ this.held = held;
         this.platform = platform;
         this.sessions = sessions;
         this.scratch = scratch;
@@ -59,24 +70,68 @@ final class BinaryConnection implements BrokerPort {
     }
 
     void onFrame(DirectBuffer frame) {
+        long arrivedNs = socket.onRead();
+        if (pulse != null) {
+            pulse.heard();
+        }
+        if (readsAhead) {
+            held.add(frame);
+            listenAsNeeded();
+        } else {
+            take(frame, arrivedNs);
+        }
+    }
+
+    private void take(DirectBuffer frame, long arrivedNs) {
         try {
             if (session == null) {
-                logOn(frame);
+                logOn(frame, arrivedNs);
             } else {
-                requireNonNull(pulse).heard();
-                trade(frame, session);
+                trade(frame, session, arrivedNs);
             }
         } catch (MalformedException e) {
             end(CloseCause.MALFORMED, String.valueOf(e.getMessage()));
         }
     }
 
+    private void takeHeld() {
+        while (!paused && !held.isEmpty()) {
+            // No later than any of them came.
+            take(held.take(), openedNs);
+        }
+        readsAhead = !held.isEmpty() || (readsAhead && paused);
+        listenAsNeeded();
+        if (linkClosed && held.isEmpty()) {
+            requireNonNull(session).finish(false);
+        }
+    }
+
+    /** Only by reading a paused trader can one tell whether it has frozen, and that matters if its orders must then go. */
+    private boolean isSilenceOwnDoing() {
+        if (paused && cancelsOnDisconnect) {
+            readsAhead = true;
+            listenAsNeeded();
+        }
+        return deaf && !link.isUnacknowledged();
+    }
+
+    private void listenAsNeeded() {
+        deaf = readsAhead ? held.isFull() : paused;
+        socket.pause(deaf);
+        link.pauseReads(deaf);
+    }
+
     void onLinkClosed(String cause) {
         if (session == null) {
             end(CloseCause.SILENT, cause);
-        } else {
-            requireNonNull(pulse).stop();
+            return;
+        }
+        linkClosed = true;
+        requireNonNull(pulse).stop();
+        if (held.isEmpty()) {
             session.finish(false);
+        } else {
+            session.expectFinish();
         }
     }
 
@@ -135,6 +190,7 @@ final class BinaryConnection implements BrokerPort {
     @Override
     public void close(TraderMessage.Closed cause) {
         closed = true;
+        held.clear();
         logonDeadline.cancel();
         send(cause);
         link.close();
@@ -160,8 +216,11 @@ final class BinaryConnection implements BrokerPort {
 
     @Override
     public void pauseReads(boolean paused) {
-        link.pauseReads(paused);
         this.paused = paused;
+        listenAsNeeded();
+        if (readsAhead && !paused) {
+            requireNonNull(session).later(0, this::takeHeld);
+        }
         if (paused && !reassuring) {
             reassure();
         }
@@ -176,7 +235,7 @@ final class BinaryConnection implements BrokerPort {
         }
     }
 
-    private void logOn(DirectBuffer frame) {
+    private void logOn(DirectBuffer frame, long arrivedNs) {
         TraderMessage first = TraderMessage.CODEC.decode(frame);
         TraderMessage common = first instanceof TraderMessage.BrokerLogon brokers ? brokers.common() : first;
         if (!(common instanceof TraderMessage.Logon logon)) {
@@ -184,6 +243,7 @@ final class BinaryConnection implements BrokerPort {
         }
         logon.requireSupported();
         hasClock = logon.clockMs() != 0;
+        cancelsOnDisconnect = logon.cancelOnDisconnect();
         logonDeadline.cancel();
         BaseSession started = first instanceof TraderMessage.BrokerLogon brokers
                 ? sessions.logOn(link.identity(), brokers, this, openedNs)
@@ -195,10 +255,11 @@ final class BinaryConnection implements BrokerPort {
                 logon.heartbeatMs(),
                 () -> beat(started),
                 cause -> end(CloseCause.SILENT, cause));
-        pulse.excuseSilenceWhile(() -> paused && !link.isUnacknowledged());
+        pulse.excuseSilenceWhile(this::isSilenceOwnDoing);
+        started.onClock(logon.clockMs(), arrivedNs, platform.nanoTime());
     }
 
-    private void trade(DirectBuffer frame, BaseSession as) {
+    private void trade(DirectBuffer frame, BaseSession as, long arrivedNs) {
         Reader in = scratch.in.wrap(frame);
         if (in.u8() == TraderMessage.REQUESTS) {
             if (in.remaining() == 0) {
@@ -219,7 +280,7 @@ final class BinaryConnection implements BrokerPort {
             beat(as);
             as.onWaste();
         } else if (message instanceof TraderMessage.Clock reading) {
-            as.onClock(reading.clockMs());
+            as.onClock(reading.clockMs(), arrivedNs, platform.nanoTime());
             as.onWaste();
         } else {
             throw new MalformedException("after its logon a trader sends only requests, queries, probes and its clock");

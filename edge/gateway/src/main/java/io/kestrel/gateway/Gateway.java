@@ -1,5 +1,6 @@
 package io.kestrel.gateway;
 
+import io.kestrel.gateway.text.MemoryPool;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.gateway.session.Sessions;
 import io.kestrel.platform.Identity;
@@ -21,10 +22,14 @@ import org.agrona.DirectBuffer;
  * nothing, and shares nothing with other loops, so there may be any number of them.
  */
 public final class Gateway {
+    private static final long HELD_FRAMES_BYTES = 64 << 20;
+
     private final Platform platform;
     private final String name;
     private final Sessions sessions;
     private final StatusDesk desk;
+    private final Polls polls;
+    private final MemoryPool heldFrames = new MemoryPool(HELD_FRAMES_BYTES);
     private final BinaryConnection.Scratch scratch = new BinaryConnection.Scratch();
     private final IdentityHashMap<Link, BinaryConnection> traders = new IdentityHashMap<>();
 
@@ -36,8 +41,12 @@ public final class Gateway {
         this.platform = platform;
         this.name = nodeName;
         this.sessions = new Sessions(platform, config, nodeKey);
+        this.polls = new Polls(platform.nanoTime());
         platform.network().listen(config.node(nodeName).listening(), TraderMessage.MAX_FRAME_BYTES, new Door());
-        platform.add(sessions::poll);
+        platform.add(nowNs -> {
+ polls.onCycle(nowNs, nowNs);
+ return sessions.poll(nowNs);
+});
     }
 
     /** For a gateway whose list of revoked keys can fall behind. An outside key gets no status while it may have. */
@@ -60,7 +69,7 @@ public final class Gateway {
         @Override
         public void onOpen(Link link) {
             if (link.identity().scope().isOfAccount()) {
-                traders.put(link, new BinaryConnection(platform, sessions, scratch, link));
+                traders.put(link, new BinaryConnection(platform, sessions, scratch, link, polls.follow(), new HeldFrames(heldFrames)));
             }
         }
 

@@ -182,7 +182,7 @@ final class WebSocketConnection extends TextConnection<JsonFields>
             long clockMs = JsonRequests.time(message, "clock_ms");
             message.requireNoMore();
             if (clockMs != 0) {
-                anySession().onClock(clockMs);
+                anySession().onClock(clockMs, arrivedNs(), server.loop().nanoTime());
             }
             anySession().onWaste();
         } else {

@@ -52,7 +52,7 @@ public abstract sealed class BaseSession permits Session, RangeSession {
         this.logon = logon;
         this.port = port;
         this.openedNs = openedNs;
-        this.clock = logon.clockMs() == 0 ? null : new TraderClock(logon.clockMs(), sessions.platform.nanoTime());
+        this.clock = logon.clockMs() == 0 ? null : new TraderClock();
     }
 
     public abstract boolean isLoggedOn();
@@ -124,7 +124,7 @@ public abstract sealed class BaseSession permits Session, RangeSession {
     }
 
     /** The same, after a delay. */
-    final void later(long afterNs, Runnable work) {
+    public final void later(long afterNs, Runnable work) {
         sessions.timers().at(sessions.platform.nanoTime() + afterNs, () -> guard(work));
     }
 
@@ -140,7 +140,7 @@ public abstract sealed class BaseSession permits Session, RangeSession {
             // The present cancels out, so a recent reading will do.
             long nowNs = sessions.polledNs();
             long leftMs = clock.millisUntil(Math.min(request.deadlineMs, Request.LATEST_MS), nowNs);
-            request.deadlineMs = Math.max(1, group.submitter.clock.timeAt(nowNs) + leftMs);
+            request.deadlineMs = Math.max(1, Math.min(group.submitter.clock.timeAt(nowNs) + leftMs, Request.LATEST_MS));
         }
     }
 
@@ -163,10 +163,15 @@ public abstract sealed class BaseSession permits Session, RangeSession {
         return stage == Stage.FINISHED;
     }
 
-    /** Takes a later reading of the clock that the logon named. */
-    public final void onClock(long clockMs) {
-        if (clock != null) {
-            clock.onReading(clockMs, sessions.platform.nanoTime());
+    /**
+     * Takes a reading of the clock that the logon named, which reached the socket between these times. A port passes on the logon's
+     * own too.
+     */
+    public final void onClock(long clockMs, long arrivedNs, long readNs) {
+        if (clockMs < 0) {
+            close(CloseCause.MALFORMED, "a clock's reading must be below 2^63");
+        } else if (clock != null) {
+            clock.onReading(clockMs, arrivedNs, readNs);
         }
     }
 

@@ -133,11 +133,10 @@ public final class Session extends BaseSession {
         return requireNonNull(group).listings;
     }
 
-    /** The log's time after this long from now, which may be negative. Zero while order management takes no deadlines. */
-    public long deadlineIn(long millis) {
-        long nowNs = sessions.platform.nanoTime();
+    /** The log's time this long after a moment of the loop's clock. Zero while order management takes no deadlines. */
+    public long deadlineAfter(long sinceNs, long millis) {
         return takesDeadlines()
-                ? Math.max(1, requireNonNull(group).submitter.clock.timeAt(nowNs) + millis)
+                ? Math.max(1, requireNonNull(group).submitter.clock.timeAt(sinceNs) + millis)
                 : 0;
     }
 

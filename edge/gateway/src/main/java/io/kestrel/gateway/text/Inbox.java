@@ -1,5 +1,6 @@
 package io.kestrel.gateway.text;
 
+import org.agrona.collections.LongArrayQueue;
 import java.util.ArrayDeque;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,16 +14,19 @@ final class Inbox<M> {
     private static final int MESSAGE_OVERHEAD_BYTES = 48;
 
     private final ArrayDeque<String> texts = new ArrayDeque<>();
+    private final LongArrayQueue arrivalsNs = new LongArrayQueue();
     private final Function<String, M> decoder;
     private @Nullable M head;
     private long bytes;
+    private long takenArrivalNs;
 
     Inbox(Function<String, M> decoder) {
         this.decoder = decoder;
     }
 
-    void add(String text) {
+    void add(String text, long arrivedNs) {
         texts.add(text);
+        arrivalsNs.addLong(arrivedNs);
         bytes += bytesOf(text);
     }
 
@@ -37,11 +41,18 @@ final class Inbox<M> {
         M message = peek();
         head = null;
         bytes -= bytesOf(texts.remove());
+        takenArrivalNs = arrivalsNs.pollLong();
         return message;
+    }
+
+    /** The time that was given with the message that was last taken. */
+    long takenArrivalNs() {
+        return takenArrivalNs;
     }
 
     void clear() {
         texts.clear();
+        arrivalsNs.clear();
         head = null;
         bytes = 0;
     }

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.text;
 
+import io.kestrel.gateway.Polls;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Pulse;
@@ -61,6 +62,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     private final Channel channel;
     private final long openedNs;
+    private final Polls.Socket input;
     private final Inbox<M> inbox = new Inbox<>(this::decode);
     private final MemoryPool.Share held;
     private final Runnable turn = this::takeTurn;
@@ -73,6 +75,13 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     private int stalledWatches;
     /** What has been read since the session paused it, whether or not that made messages. */
     private long bytesWhilePaused;
+
+    /** The earliest time at which the bytes that are being read can have come. */
+    private long readingArrivedNs;
+
+    private boolean cancelsOnDisconnect;
+    /** Whether it reads far beyond the messages that it can take. */
+    private boolean readsAhead;
 
     private boolean overflowed;
     private boolean inputEnded;
@@ -92,6 +101,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         this.server = server;
         this.channel = channel;
         this.openedNs = server.loop().nanoTime() - TcpInfo.unacceptedNs(channel);
+        this.input = server.polls().follow(openedNs);
         this.held = server.memory().unread().new Share();
         channel.closeFuture().addListener(gone -> countHeld());
         unlessGoneWithin(LOGON_MS, () -> {
@@ -116,6 +126,11 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     /** Whether {@link #onMessage} may be called now. Call {@link #serveSoon} when that becomes so. */
     protected abstract boolean isReady();
 
+    /** The earliest time at which the message that is being taken can have reached the socket. */
+    protected final long arrivedNs() {
+        return inbox.takenArrivalNs();
+    }
+
     /** Runs after the messages of each turn. */
     protected void afterTurn() {}
 
@@ -137,8 +152,16 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         logOn(key, logon.common(), identity -> server.sessions().logOn(identity, logon, self, openedNs));
     }
 
-    private void logOn(String key, TraderMessage.Logon logon, Function<Identity, BaseSession> open) {
+    private void logOn(String key, TraderMessage.Logon logon, Function<Identity, BaseSession> start) {
         logon.requireSupported();
+        cancelsOnDisconnect = logon.cancelOnDisconnect();
+        long arrivedNs = arrivedNs();
+        long readNs = server.loop().nanoTime();
+        Function<Identity, BaseSession> open = identity -> {
+            BaseSession started = start.apply(identity);
+            started.onClock(logon.clockMs(), arrivedNs, readNs);
+            return started;
+        };
         CompletableFuture<Key> checked = server.loop().keys().check(key);
         if (checked.isDone()) {
             onChecked(checked, open);
@@ -241,7 +264,22 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
                     }
                 },
                 cause -> end(CloseCause.SILENT, cause));
-        pulse.excuseSilenceWhile(() -> isDeaf() && !TcpInfo.isUnacknowledged(channel));
+        pulse.excuseSilenceWhile(this::isSilenceOwnDoing);
+    }
+
+    /** Only by reading a paused trader can one tell whether it has frozen, and that matters if its orders must then go. */
+    private boolean isSilenceOwnDoing() {
+        if (cancelsOnDisconnect && session != null && isDeaf()) {
+            readsAhead = true;
+            serveSoon();
+        }
+        return isDeaf() && !TcpInfo.isUnacknowledged(channel);
+    }
+
+    private void listenAsNeeded() {
+        boolean deaf = isDeaf();
+        input.pause(deaf);
+        channel.config().setAutoRead(!deaf);
     }
 
     protected final boolean hasWaitingMessages() {
@@ -250,7 +288,8 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     /** Whether the socket is not read, so that the peer's silence is this side's doing. */
     private boolean isDeaf() {
-        return inbox.bytes() > PAUSE_BYTES || bytesWhilePaused > PAUSE_BYTES;
+        long limitBytes = readsAhead ? unreadLimitBytes() / 2 : PAUSE_BYTES;
+        return inbox.bytes() > limitBytes || bytesWhilePaused > limitBytes;
     }
 
     /** The most that this trader should leave unread, which is less the more the others do. */
@@ -425,9 +464,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             // This one either logs on or ends the connection.
             context.pipeline().remove(StrangerLimit.class);
         }
-        inbox.add((String) message);
+        inbox.add((String) message, readingArrivedNs);
         if (isDeaf()) {
-            channel.config().setAutoRead(false);
+            listenAsNeeded();
         }
         if (inbox.bytes() > OPEN_INBOX_BYTES) {
             countHeld();
@@ -498,7 +537,8 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
                 serveSoon();
             }
             watchQueue();
-            channel.config().setAutoRead(!isDeaf());
+            readsAhead &= paused || !inbox.isEmpty();
+            listenAsNeeded();
         }
     }
 
@@ -577,6 +617,10 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             }
             if (pulse != null) {
                 pulse.heard();
+            }
+            readingArrivedNs = input.onRead();
+            if (bytes.isWritable()) {
+                input.onEmptied();
             }
             bytesWhilePaused += paused ? bytes.readableBytes() : 0;
             context.fireChannelRead(bytes);

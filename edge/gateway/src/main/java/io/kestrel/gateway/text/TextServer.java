@@ -1,5 +1,6 @@
 package io.kestrel.gateway.text;
 
+import io.kestrel.gateway.Polls;
 import io.kestrel.gateway.session.Sessions;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.real.EventLoop;
@@ -45,6 +46,7 @@ public final class TextServer {
 
     private final Sessions sessions;
     private final TextMemory memory;
+    private final Polls polls;
     private final ArrayDeque<TextConnection<?>> due = new ArrayDeque<>();
     private int connections;
     private long usedUntilNs;
@@ -56,10 +58,12 @@ public final class TextServer {
         this.sessions = sessions;
         this.memory = memory;
         usedUntilNs = loop.nanoTime();
+        polls = new Polls(usedUntilNs);
     }
 
     /** Serves the connections, and then sends what they have given the sessions. Returns whether work is left. */
     public boolean poll(long nowNs) {
+        polls.onCycle(nowNs, loop.unreadSinceNs());
         serveDue();
 
         return sessions.poll(loop.nanoTime()) || !due.isEmpty();
@@ -109,6 +113,10 @@ public final class TextServer {
 
     public TextMemory memory() {
         return memory;
+    }
+
+    Polls polls() {
+        return polls;
     }
 
     void serveSoon(TextConnection<?> connection) {

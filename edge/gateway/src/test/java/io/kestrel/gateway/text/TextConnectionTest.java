@@ -1,5 +1,6 @@
 package io.kestrel.gateway.text;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,6 +67,27 @@ class TextConnectionTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPausedTraderWithCancelOnDisconnectIsClosedOnlyIfItFreezes(boolean freezes) {
+        withConnection(connection -> {
+            connection.logOnAsking(true);
+            AtomicInteger beats = new AtomicInteger();
+            connection.startPulse(20, beats::incrementAndGet);
+            connection.pauseReads(true);
+            connection.receive("x".repeat(5_000));
+            while (beats.get() < 10 && connection.ends.isEmpty()) {
+                connection.runDueTimers();
+                if (!freezes && connection.socket.config().isAutoRead() && beats.get() > connection.heartbeats) {
+                    connection.heartbeats++;
+                    connection.receive("heartbeat");
+                }
+            }
+
+            assertThat(connection.ends).isEqualTo(freezes ? List.of(CloseCause.SILENT) : List.of());
+        });
+    }
+
     @Test
     void aTraderWhoIsNotReadIsClosedOnceItHasReadNothingForLong() {
         withConnection(connection -> {
@@ -101,11 +123,7 @@ class TextConnectionTest {
     @ValueSource(booleans = {false, true})
     void aLogonThatIsNeverAnsweredIsClosed(boolean answered) {
         withConnection(connection -> {
-            PortQuota quota = new PortQuota(1, 1, new Admissions(1_000));
-            connection.socket.attr(TextServer.PLACE).set(quota.enter("trader", () -> {}));
-            connection.logOn(
-                    "trade:1:1:" + KEYS.issue(new Identity(Scope.TRADE, "1", 1)).secret(),
-                    new TraderMessage.Logon(TraderMessage.VERSION, 1, true, false, 0, 0, false, 5_000));
+            connection.logOnAsking(false);
             connection.pass(29);
             assertThat(connection.ends).isEmpty();
             if (answered) {
@@ -162,12 +180,21 @@ class TextConnectionTest {
 
     private static final class Connection extends TextConnection<String> {
         final Socket socket;
+        int heartbeats;
         final List<String> taken = new ArrayList<>();
         final List<CloseCause> ends = new ArrayList<>();
 
         Connection(TextServer server, Socket socket) {
             super(server, socket);
             this.socket = socket;
+        }
+
+        void logOnAsking(boolean cancelOnDisconnect) {
+            PortQuota quota = new PortQuota(1, 1, new Admissions(1_000));
+            socket.attr(TextServer.PLACE).set(quota.enter("trader", () -> {}));
+            logOn(
+                    "trade:1:1:" + KEYS.issue(new Identity(Scope.TRADE, "1", 1)).secret(),
+                    new TraderMessage.Logon(TraderMessage.VERSION, 1, true, false, 0, 0, cancelOnDisconnect, 5_000));
         }
 
         void fill() {
@@ -181,6 +208,11 @@ class TextConnectionTest {
 
         void runTimers() {
             server.sessions().timers().poll(server.loop().nanoTime() + TimeUnit.MILLISECONDS.toNanos(20));
+            giveTurns();
+        }
+
+        void runDueTimers() {
+            server.sessions().timers().poll(server.loop().nanoTime());
             giveTurns();
         }
 

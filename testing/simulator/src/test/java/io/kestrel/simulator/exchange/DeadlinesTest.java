@@ -1,5 +1,6 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.protocol.NodeMessage;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
@@ -110,6 +111,37 @@ class DeadlinesTest {
         rest(alice);
 
         assertThat(alice.answers).containsExactly(Outcome.EXPIRED, Outcome.ACCEPTED);
+    }
+
+    @Test
+    void aLogonThatWasHeldUpOnItsWayIsMadeUpForByTheJavaClientsNextReading() {
+        floor.world.network().delay(floor.desk, floor.gatewayHost, 300 * World.MILLIS);
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
+        floor.world.network().delay(floor.desk, floor.gatewayHost, 0);
+        floor.world.runFor(World.SECONDS);
+        rest(alice);
+
+        holdUp(List.of(floor.gatewayHost), () -> alice.order(1, true, GTC));
+        floor.await("it is answered", () -> alice.answers.size() == 2);
+
+        assertThat(alice.answers).containsExactly(Outcome.ACCEPTED, Outcome.EXPIRED);
+    }
+
+    @Test
+    void aLoginsWaitForOrderManagementLengthensNoDeadline() {
+        floor.logOn(FIRST_ACCOUNT + 1, WATCHED).session.close();
+        floor.gatewayHost.crash();
+        floor.gatewayHost.start();
+        floor.world.runFor(World.SECONDS);
+        SimReplica leader = floor.exchange.awaitLeader(floor.exchange.group("oms-1"));
+        var unused = floor.exchange.operator().control(leader, call -> new NodeMessage.HoldInput(call, 800));
+        floor.world.runFor(10 * World.MILLIS);
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
+
+        holdUp(List.of(floor.gatewayHost), () -> alice.order(1, true, GTC));
+        floor.await("it is answered", () -> alice.answers.size() == 1);
+
+        assertThat(alice.answers).containsExactly(Outcome.EXPIRED);
     }
 
     @Test

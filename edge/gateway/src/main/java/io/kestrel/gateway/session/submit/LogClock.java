@@ -3,7 +3,7 @@ package io.kestrel.gateway.session.submit;
 /**
  * The time of one group's log, by which it judges deadlines, as an offset from this process's monotonic clock. The gateway's own
  * wall clock plays no part. A confirmation names the time of an entry that was made between a batch's sending and now. Where
- * that leaves doubt, the later time is taken, so that no delay can make a request late.
+ * that leaves doubt, the earlier time is taken, so that a delay can only shorten a deadline, until a prompt confirmation comes.
  */
 public final class LogClock {
     /** Counts the changes of leader. */
@@ -28,7 +28,7 @@ public final class LogClock {
         long leastMs = entryMs - millisOf(nowNs) - 1;
         long mostMs = entryMs - millisOf(Math.max(sentNs, reignStartNs)) + 1;
         if (toldReign < 0 || offsetMs < leastMs || offsetMs > mostMs) {
-            offsetMs = mostMs;
+            offsetMs = leastMs;
         }
         toldReign = reign;
     }

@@ -175,7 +175,7 @@ class SubmitterTest {
 
         assertThat(world.runUntil(clock::isCurrent, 5 * SECONDS)).isTrue();
         assertThat(clock.timeAt(requireNonNull(gateway).nanoTime()) - world.nowNs() / MILLIS)
-                .isBetween(0L, 10L);
+                .isBetween(-10L, 0L);
     }
 
     /** The rate that equal turns give each of the busiest, when the others have all that they ask for. */

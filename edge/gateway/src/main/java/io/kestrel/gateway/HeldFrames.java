@@ -1,0 +1,50 @@
+package io.kestrel.gateway;
+
+import io.kestrel.gateway.text.MemoryPool;
+import java.util.ArrayDeque;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** What has been read from a paused trader only to hear whether it lives, and waits for its turn. */
+final class HeldFrames {
+    private static final int FRAME_OVERHEAD_BYTES = 32;
+
+    private final ArrayDeque<byte[]> frames = new ArrayDeque<>();
+    private final MemoryPool.Share share;
+    private long bytes;
+
+    HeldFrames(MemoryPool pool) {
+        share = pool.new Share();
+    }
+
+    void add(DirectBuffer frame) {
+        byte[] copy = new byte[frame.capacity()];
+        frame.getBytes(0, copy);
+        frames.add(copy);
+        count(copy.length + FRAME_OVERHEAD_BYTES);
+    }
+
+    DirectBuffer take() {
+        byte[] frame = frames.remove();
+        count(-frame.length - FRAME_OVERHEAD_BYTES);
+        return new UnsafeBuffer(frame);
+    }
+
+    void clear() {
+        frames.clear();
+        count(-bytes);
+    }
+
+    boolean isEmpty() {
+        return frames.isEmpty();
+    }
+
+    boolean isFull() {
+        return bytes >= MemoryPool.allowance(share.pool().freeBytes());
+    }
+
+    private void count(long change) {
+        bytes += change;
+        share.hold(bytes);
+    }
+}
