@@ -15,7 +15,6 @@ import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -112,12 +111,17 @@ class HeldRequestsTest {
         floodUntilPaused();
         floor.desk.pause();
         hold(8);
-        int left = floor.orders(FIRST_ACCOUNT).size();
 
-        KnownBug.expectFailure(
-                "O3",
-                "1 order is left",
-                () -> assertThat(left).as("%d order is left", left).isZero());
+        assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
+    }
+
+    @Test
+    void whatIsReadFromAPausedTraderIsEnteredInItsTurn() {
+        floodUntilPaused();
+        hold(4);
+
+        floor.await("all are answered", () -> alice.answers.size() == alice.sent);
+        assertThat(alice.disconnects).isEmpty();
     }
 
     @Test
