@@ -20,6 +20,8 @@ public final class Proposer implements MachineAdapter.Observer {
 
     private static final int MOST_TIMED_ENTRIES = 1 << 17;
 
+    private static final long STALL_NS = 1_000_000_000;
+
     private static final class Waiter {
         final long index;
         final Consumer<Applied> done;
@@ -41,10 +43,12 @@ public final class Proposer implements MachineAdapter.Observer {
     private final Deque<Waiter> waiters = new ArrayDeque<>();
 
     private @Nullable Waiter told;
+    private long committedNs;
 
     public Proposer(Platform platform, Supplier<Leadership> replica, long ringBytes) {
         this.platform = platform;
         this.replica = replica;
+        committedNs = platform.nanoTime();
         stopwatch = new Stopwatch((int) Math.min(MOST_TIMED_ENTRIES, 1 + ringBytes / RING_BYTES_PER_TIMED_ENTRY));
     }
 
@@ -80,6 +84,14 @@ public final class Proposer implements MachineAdapter.Observer {
         replica.get().onProof(proof);
     }
 
+    /** Whether this leader has long committed none of its commands, although it has some or has no room for any. */
+    public boolean isStalled(long nowNs) {
+        boolean heldUp = waiters.isEmpty()
+                ? !replica.get().hasRoom()
+                : nowNs - waiters.getFirst().arrivedNs > STALL_NS;
+        return heldUp && nowNs - committedNs > STALL_NS;
+    }
+
     /** How many commands are proposed and not yet applied. */
     public int waiting() {
         return waiters.size();
@@ -103,6 +115,7 @@ public final class Proposer implements MachineAdapter.Observer {
     public void onCommit(long index, long nowNs) {
         while (!uncommitted.isEmpty() && uncommitted.getFirst().index <= index) {
             Waiter waiter = uncommitted.removeFirst();
+            committedNs = nowNs;
             // With one member, an entry can be proposed after the turn's clock was read.
             waiter.committedNs = Math.max(waiter.arrivedNs, nowNs);
         }

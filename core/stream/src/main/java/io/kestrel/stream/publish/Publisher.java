@@ -67,6 +67,7 @@ public final class Publisher {
     private long consumedId;
     private @Nullable Pressure pressure;
     private String trouble = "";
+    private boolean silentWhileStalled;
 
     public Publisher(
             Platform platform,
@@ -85,6 +86,12 @@ public final class Publisher {
 
     public Publisher behind(Gate newGate) {
         gate = newGate;
+        return this;
+    }
+
+    /** For a receiver that takes each call for a sign of life: a group that cannot commit then asks it nothing. */
+    public Publisher silentWhileStalled() {
+        silentWhileStalled = true;
         return this;
     }
 
@@ -241,7 +248,7 @@ public final class Publisher {
                 unconfirmed.addLast(new Sent(block.last().id(), block.messages().capacity()));
                 unconfirmedBytes += block.messages().capacity();
                 send(block, nowNs);
-            } else if (!waiting && nowNs - sinceNs > PROBE_NS) {
+            } else if (!waiting && nowNs - sinceNs > PROBE_NS && !(silentWhileStalled && proposer.isStalled(nowNs))) {
                 Position sent = atGate != null ? atGate.after() : requireNonNull(cursor.position());
                 send(Block.of(sent, 0, new UnsafeBuffer(new byte[0])), nowNs);
             }

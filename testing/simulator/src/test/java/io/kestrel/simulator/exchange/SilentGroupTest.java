@@ -39,6 +39,17 @@ class SilentGroupTest {
     }
 
     @Test
+    void theQuotesGoIfTheirGroupStillCallsButCannotCommit() {
+        SimHost leader = floor.exchange.awaitLeader(floor.exchange.group("oms-1")).host();
+        hosts("oms-1").stream().filter(host -> !host.equals(leader)).forEach(host -> host.disk().setStuck(true));
+
+        world.runFor(15 * World.SECONDS);
+        assertThat(results()).isZero();
+        world.runFor(4 * World.SECONDS);
+        assertThat(results()).isEqualTo(3);
+    }
+
+    @Test
     void neitherIdlenessNorShortOutagesNorMatchingsOwnPullAny() {
         world.runFor(17 * World.SECONDS);
         for (int outage = 0; outage < 12; outage++) {
