@@ -1,14 +1,14 @@
 package io.kestrel.fix;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.kestrel.platform.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -57,9 +57,10 @@ final class BinaryConnection implements BrokerPort {
     private boolean lastWasLate;
     private boolean closed;
 
-    BinaryConnection(Platform platform, Sessions sessions, Scratch scratch, Link link, Polls.Socket socket, HeldFrames held) {
- this.socket = socket;
- this.held = held;
+    BinaryConnection(
+            Platform platform, Sessions sessions, Scratch scratch, Link link, Polls.Socket socket, HeldFrames held) {
+        this.socket = socket;
+        this.held = held;
         this.platform = platform;
         this.sessions = sessions;
         this.scratch = scratch;

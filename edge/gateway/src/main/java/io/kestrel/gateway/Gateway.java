@@ -1,8 +1,8 @@
 package io.kestrel.gateway;
 
-import io.kestrel.gateway.text.MemoryPool;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.gateway.session.Sessions;
+import io.kestrel.gateway.text.MemoryPool;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
@@ -44,9 +44,9 @@ public final class Gateway {
         this.polls = new Polls(platform.nanoTime());
         platform.network().listen(config.node(nodeName).listening(), TraderMessage.MAX_FRAME_BYTES, new Door());
         platform.add(nowNs -> {
- polls.onCycle(nowNs, nowNs);
- return sessions.poll(nowNs);
-});
+            polls.onCycle(nowNs, nowNs);
+            return sessions.poll(nowNs);
+        });
     }
 
     /** For a gateway whose list of revoked keys can fall behind. An outside key gets no status while it may have. */
@@ -69,7 +69,10 @@ public final class Gateway {
         @Override
         public void onOpen(Link link) {
             if (link.identity().scope().isOfAccount()) {
-                traders.put(link, new BinaryConnection(platform, sessions, scratch, link, polls.follow(), new HeldFrames(heldFrames)));
+                traders.put(
+                        link,
+                        new BinaryConnection(
+                                platform, sessions, scratch, link, polls.follow(), new HeldFrames(heldFrames)));
             }
         }
 

@@ -86,9 +86,7 @@ public final class Proposer implements MachineAdapter.Observer {
 
     /** Whether this leader has long committed none of its commands, although it has some or has no room for any. */
     public boolean isStalled(long nowNs) {
-        boolean heldUp = waiters.isEmpty()
-                ? !replica.get().hasRoom()
-                : nowNs - waiters.getFirst().arrivedNs > STALL_NS;
+        boolean heldUp = waiters.isEmpty() ? !replica.get().hasRoom() : nowNs - waiters.getFirst().arrivedNs > STALL_NS;
         return heldUp && nowNs - committedNs > STALL_NS;
     }
 

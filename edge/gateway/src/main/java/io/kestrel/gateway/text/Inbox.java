@@ -1,8 +1,8 @@
 package io.kestrel.gateway.text;
 
-import org.agrona.collections.LongArrayQueue;
 import java.util.ArrayDeque;
 import java.util.function.Function;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package io.kestrel.gateway.text;
 
-import io.kestrel.gateway.Polls;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Pulse;
+import io.kestrel.gateway.Polls;
 import io.kestrel.gateway.session.BaseSession;
 import io.kestrel.gateway.session.BrokerPort;
 import io.kestrel.gateway.session.Session;

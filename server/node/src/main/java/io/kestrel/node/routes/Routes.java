@@ -85,7 +85,8 @@ public final class Routes {
 
     /** A group's commit is durable, so what goes straight to one needs no margin. */
     public Route toGroup(MessageBuffer buffer, String group) {
-        var publisher = new Publisher(platform, buffer, groups.receiverAt(group, buffer.name()), group, proposer, 0).silentWhileStalled();
+        var publisher = new Publisher(platform, buffer, groups.receiverAt(group, buffer.name()), group, proposer, 0)
+                .silentWhileStalled();
         Route route = new Route(buffer, proposer, List.of(publisher));
         if (config().members(group).isEmpty()) {
             undialled.add(route);

@@ -1,6 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import io.kestrel.protocol.NodeMessage;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.TraderOptions;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;

@@ -40,8 +40,11 @@ class SilentGroupTest {
 
     @Test
     void theQuotesGoIfTheirGroupStillCallsButCannotCommit() {
-        SimHost leader = floor.exchange.awaitLeader(floor.exchange.group("oms-1")).host();
-        hosts("oms-1").stream().filter(host -> !host.equals(leader)).forEach(host -> host.disk().setStuck(true));
+        SimHost leader =
+                floor.exchange.awaitLeader(floor.exchange.group("oms-1")).host();
+        hosts("oms-1").stream()
+                .filter(host -> !host.equals(leader))
+                .forEach(host -> host.disk().setStuck(true));
 
         world.runFor(15 * World.SECONDS);
         assertThat(results()).isZero();
