@@ -13,6 +13,7 @@ import io.kestrel.ledger.statement.AccountHistory.Cursor;
 import io.kestrel.operations.RecordedRequests;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
@@ -140,8 +141,8 @@ final class AccountCalls {
         ObjectNode out = account.answer();
         ArrayNode list = out.putArray("orders");
         for (long[] row : page.rows()) {
-            Instrument instrument = requireNonNull(catalogue.listings().get((int) Results.INSTRUMENT.of(row)))
-                    .instrument();
+            Instrument instrument = account.backend.instrumentIn(
+                    Generations.of(Results.RESULT_ID.of(row)), (int) Results.INSTRUMENT.of(row), catalogue);
             ObjectNode order = list.addObject()
                     .put("order", Long.toString(Results.REQUEST.of(row)))
                     .put("time", Results.TIME.of(row))

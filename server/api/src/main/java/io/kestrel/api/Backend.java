@@ -9,14 +9,18 @@ import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.ledger.record.Copies;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.ledger.statement.AccountHistory;
+import io.kestrel.ledger.statement.PastListings;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Venue;
 import io.kestrel.operations.venue.DayCloser;
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsReply;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The cluster as one version of its file describes it, reached with the API's own read key. For any thread. */
 final class Backend {
@@ -26,12 +30,14 @@ final class Backend {
     final Venue venue;
     final Recent<Catalogue> catalogue;
 
+    private final Recent<PastListings> pastListings;
     private final Map<OmsClient, RevocationCheck> revocations = new HashMap<>();
 
     Backend(Cluster cluster) {
         this.cluster = cluster;
         venue = cluster.venue().within(TIMEOUT);
         catalogue = new Recent<>(Duration.ofSeconds(1), () -> Catalogue.of(venue));
+        pastListings = new Recent<>(Duration.ofSeconds(5), () -> PastListings.read(record(), List.copyOf(ledgers()), venue.groups().size()));
         venue.groups().forEach(group -> revocations.put(group, new RevocationCheck(group)));
     }
 
@@ -53,6 +59,21 @@ final class Backend {
         } catch (IllegalArgumentException e) {
             throw new Refusal(404, String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Whether the rows with a generation's result IDs and this instrument's number are its own. */
+    boolean isSameIn(int generation, Instrument today) {
+        return generation >= cluster.config().generation() || pastListings.get().isSameIn(generation, today);
+    }
+
+    /** What a row's instrument was. One that is still listed has today's symbol. */
+    Instrument instrumentIn(int generation, int number, Catalogue today) {
+        return Optional.ofNullable(today.listings().get(number))
+                .map(OmsReply.Listing::instrument)
+                .filter(instrument -> isSameIn(generation, instrument))
+                .or(() -> pastListings.get().find(generation, number))
+                .orElseThrow(() -> new KestrelException("no ledger that answers has the listing of instrument " + number
+                        + " in generation " + generation + ", which a restore has given up"));
     }
 
     /** For one thread. */

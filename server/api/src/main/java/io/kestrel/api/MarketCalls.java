@@ -42,6 +42,9 @@ final class MarketCalls {
 
     private record Top(long timeMs, List<Level> bids, List<Level> asks) {}
 
+    /** Where the history has an instrument's trades of one generation. */
+    private record Holder(Instrument instrument, long listing) {}
+
     MarketCalls(Supplier<Backend> backend, MarketHistory history, MarketFollower follower) {
         this.backend = backend;
         this.history = history;
@@ -134,11 +137,11 @@ final class MarketCalls {
         Instrument instrument = catalogue().instrument(fields.text("symbol"));
         ObjectNode out = about(instrument);
         ArrayNode list = out.putArray("trades");
-        List<Instrument> line = catalogue().lineOf(instrument);
+        List<Holder> line = holders(catalogue(), current().generations(), instrument);
         for (int holder = line.size() - 1; holder >= 0 && list.size() < limit; holder--) {
-            List<Trade> latest = current().latest(line.get(holder).id());
+            List<Trade> latest = current().latest(line.get(holder).listing);
             for (int at = latest.size() - 1; at >= 0 && list.size() < limit; at--) {
-                put(line.get(holder), latest.get(at), list.insertObject(0));
+                put(line.get(holder).instrument, latest.get(at), list.insertObject(0));
             }
         }
         return out;
@@ -157,10 +160,10 @@ final class MarketCalls {
         ObjectNode out = about(instrument);
         ArrayNode list = out.putArray("candles");
         var bars = new TreeMap<Long, Bar>();
-        for (Instrument holder : catalogue().lineOf(instrument)) {
+        for (Holder holder : holders(catalogue(), current().generations(), instrument)) {
             current()
-                    .candles(holder.id(), lengthMs, fromMs, fromMs + limit * lengthMs)
-                    .forEach((startMs, candle) -> bars.merge(startMs, Bar.of(holder, candle), Bar::then));
+                    .candles(holder.listing, lengthMs, fromMs, fromMs + limit * lengthMs)
+                    .forEach((startMs, candle) -> bars.merge(startMs, Bar.of(holder.instrument, candle), Bar::then));
         }
         bars.forEach((startMs, bar) -> bar.putInto(list.addObject().put("time", startMs)));
         return out;
@@ -190,23 +193,34 @@ final class MarketCalls {
         long hourMs = fromMs - fromMs % MarketHistory.HOUR_MS + MarketHistory.HOUR_MS;
         MarketHistory known = current();
         Catalogue catalogue = catalogue();
+        List<Integer> generations = known.generations();
         ObjectNode out = JsonNodeFactory.instance.objectNode().put("time", nowMs);
         ArrayNode list = out.putArray("tickers");
         instruments.forEach(instrument -> {
             ObjectNode ticker = about(instrument).put("count", 0);
-            catalogue.lineOf(instrument).stream()
+            holders(catalogue, generations, instrument).stream()
                     .flatMap(holder -> Stream.of(
-                            known.candles(holder.id(), MarketHistory.MINUTE_MS, fromMs, hourMs),
-                            known.candles(holder.id(), MarketHistory.HOUR_MS, hourMs, nowMs + 1))
+                            known.candles(holder.listing, MarketHistory.MINUTE_MS, fromMs, hourMs),
+                            known.candles(holder.listing, MarketHistory.HOUR_MS, hourMs, nowMs + 1))
                             .flatMap(candles -> candles.values().stream())
                             .reduce(Candle::and)
-                            .map(day -> Bar.of(holder, day))
+                            .map(day -> Bar.of(holder.instrument, day))
                             .stream())
                     .reduce(Bar::then)
                     .ifPresent(day -> day.putInto(ticker));
             list.add(ticker);
         });
         return out;
+    }
+
+    /** Oldest first. */
+    private List<Holder> holders(Catalogue catalogue, List<Integer> generations, Instrument latest) {
+        List<Instrument> line = catalogue.lineOf(latest);
+        return generations.stream()
+                .flatMap(generation -> line.stream()
+                        .filter(one -> backend.get().isSameIn(generation, one))
+                        .map(one -> new Holder(one, MarketHistory.listing(generation, one.id()))))
+                .toList();
     }
 
     private static void put(Instrument instrument, Trade trade, ObjectNode out) {

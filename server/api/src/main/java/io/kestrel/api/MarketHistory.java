@@ -2,6 +2,7 @@ package io.kestrel.api;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.platform.real.disk.PrivateFiles;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Trade;
@@ -50,9 +51,9 @@ final class MarketHistory implements AutoCloseable {
     private final Connection connection;
     private final Map<String, PreparedStatement> prepared = new HashMap<>();
 
-    private record Slot(int instrument, long lengthMs, long startMs) {
+    private record Slot(long listing, long lengthMs, long startMs) {
         Slot within(long longerMs) {
-            return new Slot(instrument, longerMs, startMs - startMs % longerMs);
+            return new Slot(listing, longerMs, startMs - startMs % longerMs);
         }
     }
 
@@ -71,11 +72,58 @@ final class MarketHistory implements AutoCloseable {
                 for (String table : TABLES) {
                     statement.execute("CREATE TABLE IF NOT EXISTS " + table);
                 }
+                dropMixedGenerations(statement);
             }
             connection.setAutoCommit(false);
         } catch (SQLException e) {
             throw new IOException(file + " cannot be opened (" + e.getMessage() + "); it may be deleted", e);
         }
+    }
+
+    /** Files of 0.5.0 have every generation under the first one's keys. */
+    private static void dropMixedGenerations(Statement statement) throws SQLException {
+        String mixed = "SELECT 1 FROM cursors, pragma_user_version WHERE user_version = 0 AND id >= " + Generations.start(2);
+        boolean drops;
+        try (ResultSet row = statement.executeQuery(mixed)) {
+            drops = row.next();
+        }
+        statement.execute("BEGIN");
+        for (String table : drops ? TABLES : List.<String>of()) {
+            statement.execute(emptying(table));
+        }
+        statement.execute("PRAGMA user_version = 1");
+        statement.execute("COMMIT");
+    }
+
+    private static String emptying(String table) {
+        return "DELETE FROM " + table.substring(0, table.indexOf(' '));
+    }
+
+    /** The key of an instrument's rows. A restore may free its number, so each generation of result IDs has its own. */
+    static long listing(int generation, int instrument) {
+        return (generation - 1L) << Integer.SIZE | instrument;
+    }
+
+    private static long listingOf(Trade trade) {
+        return listing(Generations.of(trade.resultId), trade.instrument);
+    }
+
+    /** Those that have trades, oldest first. */
+    List<Integer> generations() {
+        return inTransaction(() -> {
+            List<Integer> found = new ArrayList<>();
+            for (int next = 1; ; ) {
+                try (ResultSet row = bound("SELECT instrument FROM latest WHERE instrument >= ? ORDER BY 1 LIMIT 1", listing(next, 0))
+                        .executeQuery()) {
+                    if (!row.next()) {
+                        return found;
+                    }
+                    int generation = (int) (row.getLong(1) >> Integer.SIZE) + 1;
+                    found.add(generation);
+                    next = generation + 1;
+                }
+            }
+        });
     }
 
     /** How far a group's trades have been added, or for its negative number, how far its changes have been read. */
@@ -91,15 +139,15 @@ final class MarketHistory implements AutoCloseable {
     /** Adds trades and moves the cursor, both or neither. */
     void add(int omsGroup, List<Trade> trades, Position last) {
         Map<Slot, Candle> minutes = new HashMap<>();
-        Map<Integer, List<Trade>> byInstrument = new HashMap<>();
+        Map<Long, List<Trade>> byListing = new HashMap<>();
         Set<TradeId> busted = inTransaction(this::readBusts);
         for (Trade trade : trades) {
             if (busted.contains(trade.id())) {
                 continue;
             }
             minutes.merge(minuteOf(trade), Candle.of(trade), Candle::and);
-            byInstrument
-                    .computeIfAbsent(trade.instrument, none -> new ArrayList<>())
+            byListing
+                    .computeIfAbsent(listingOf(trade), none -> new ArrayList<>())
                     .add(trade);
         }
         Map<Slot, Candle> candles = new HashMap<>();
@@ -109,7 +157,7 @@ final class MarketHistory implements AutoCloseable {
             for (var candle : candles.entrySet()) {
                 store(candle.getKey(), candle.getValue());
             }
-            for (var its : byInstrument.entrySet()) {
+            for (var its : byListing.entrySet()) {
                 store(its.getKey(), its.getValue(), busted);
             }
             return bound("REPLACE INTO cursors VALUES (?, ?, ?)", omsGroup, last.id(), last.checksum())
@@ -142,7 +190,7 @@ final class MarketHistory implements AutoCloseable {
                         read(whole.within(STORED_MS.get(at + 1)), whole.startMs + whole.lengthMs)
                                 .values());
             }
-            store(trade.instrument, List.of(), busted);
+            store(listingOf(trade), List.of(), busted);
             return bound("REPLACE INTO busts VALUES (?)", trade.id().toString()).executeUpdate();
         });
     }
@@ -150,25 +198,25 @@ final class MarketHistory implements AutoCloseable {
     void clear() {
         inTransaction(() -> {
             for (String table : TABLES) {
-                bound("DELETE FROM " + table.substring(0, table.indexOf(' '))).executeUpdate();
+                bound(emptying(table)).executeUpdate();
             }
             return true;
         });
     }
 
     /** Oldest first. */
-    List<Trade> latest(int instrument) {
-        return inTransaction(() -> readLatest(instrument));
+    List<Trade> latest(long listing) {
+        return inTransaction(() -> readLatest(listing));
     }
 
     /** Those with trades, by their starts, which are from one time and before another. All three are multiples of a minute. */
-    NavigableMap<Long, Candle> candles(int instrument, long lengthMs, long fromMs, long beforeMs) {
+    NavigableMap<Long, Candle> candles(long listing, long lengthMs, long fromMs, long beforeMs) {
         long storedMs = STORED_MS.stream()
                 .filter(stored -> lengthMs % stored == 0)
                 .findFirst()
                 .orElseThrow();
         var candles = new TreeMap<Long, Candle>();
-        inTransaction(() -> read(new Slot(instrument, storedMs, fromMs), beforeMs))
+        inTransaction(() -> read(new Slot(listing, storedMs, fromMs), beforeMs))
                 .forEach((startMs, part) -> candles.merge(startMs - startMs % lengthMs, part, Candle::and));
         return candles;
     }
@@ -182,7 +230,7 @@ final class MarketHistory implements AutoCloseable {
         String query = "SELECT start_ms, first_id, open, high, low, last_id, close, lots, value, count FROM candles"
                 + " WHERE instrument = ? AND length_ms = ? AND start_ms >= ? AND start_ms < ?";
         Map<Long, Candle> found = new HashMap<>();
-        try (ResultSet row = bound(query, from.instrument, from.lengthMs, from.startMs, beforeMs)
+        try (ResultSet row = bound(query, from.listing, from.lengthMs, from.startMs, beforeMs)
                 .executeQuery()) {
             while (row.next()) {
                 found.put(
@@ -203,7 +251,7 @@ final class MarketHistory implements AutoCloseable {
     }
 
     private static Slot minuteOf(Trade trade) {
-        return new Slot(trade.instrument, 1, trade.timeMs).within(MINUTE_MS);
+        return new Slot(listingOf(trade), 1, trade.timeMs).within(MINUTE_MS);
     }
 
     private Set<TradeId> readBusts() throws SQLException {
@@ -219,7 +267,7 @@ final class MarketHistory implements AutoCloseable {
     private void replace(Slot slot, Collection<Candle> parts) throws SQLException {
         bound(
                         "DELETE FROM candles WHERE instrument = ? AND length_ms = ? AND start_ms = ?",
-                        slot.instrument,
+                        slot.listing,
                         slot.lengthMs,
                         slot.startMs)
                 .executeUpdate();
@@ -232,7 +280,7 @@ final class MarketHistory implements AutoCloseable {
         Candle all = read(slot, slot.startMs + 1).values().stream().reduce(more, Candle::and);
         bound(
                         "REPLACE INTO candles VALUES (?" + ", ?".repeat(11) + ")",
-                        slot.instrument,
+                        slot.listing,
                         slot.lengthMs,
                         slot.startMs,
                         all.firstId(),
@@ -247,9 +295,9 @@ final class MarketHistory implements AutoCloseable {
                 .executeUpdate();
     }
 
-    private List<Trade> readLatest(int instrument) throws SQLException {
+    private List<Trade> readLatest(long listing) throws SQLException {
         List<Trade> trades = new ArrayList<>();
-        try (ResultSet row = bound("SELECT trades FROM latest WHERE instrument = ?", instrument)
+        try (ResultSet row = bound("SELECT trades FROM latest WHERE instrument = ?", listing)
                 .executeQuery()) {
             var message = new Reader();
             for (var all = new Reader().wrap(new UnsafeBuffer(row.next() ? row.getBytes(1) : new byte[0]));
@@ -260,8 +308,8 @@ final class MarketHistory implements AutoCloseable {
         return trades;
     }
 
-    private void store(int instrument, List<Trade> more, Set<TradeId> busted) throws SQLException {
-        List<Trade> all = readLatest(instrument);
+    private void store(long listing, List<Trade> more, Set<TradeId> busted) throws SQLException {
+        List<Trade> all = readLatest(listing);
         all.addAll(more);
         all.removeIf(trade -> busted.contains(trade.id()));
         all.sort(Comparator.comparingLong(trade -> trade.resultId));
@@ -272,7 +320,7 @@ final class MarketHistory implements AutoCloseable {
         }
         bound(
                         "REPLACE INTO latest VALUES (?, ?)",
-                        instrument,
+                        listing,
                         Writer.copyOf(out.view()).byteArray())
                 .executeUpdate();
     }

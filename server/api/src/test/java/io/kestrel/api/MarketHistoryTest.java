@@ -13,6 +13,7 @@ import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.Writer;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,25 @@ class MarketHistoryTest {
             assertThat(restarted.trouble()).contains("have yet to reach");
             restarted.step(() -> record(200), 1);
             assertThat(restarted.trouble()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "3, false"})
+    void aFileOfAnEarlierReleaseIsKeptOnlyIfItHasOneGeneration(int generation, boolean kept) throws Exception {
+        trade(1);
+        Position last = new Position(Generations.start(generation) + 1, 7);
+        try (var history = new MarketHistory(folder)) {
+            history.add(1, all, last);
+        }
+        try (var database = DriverManager.getConnection("jdbc:sqlite:" + folder.resolve("markets.db"));
+                var statement = database.createStatement()) {
+            statement.execute("PRAGMA user_version = 0");
+        }
+
+        try (var history = new MarketHistory(folder)) {
+            assertThat(history.cursor(1)).isEqualTo(kept ? last : Position.START);
+            assertThat(history.generations()).isEqualTo(kept ? List.of(1) : List.of());
         }
     }
 
