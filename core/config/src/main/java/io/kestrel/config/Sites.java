@@ -53,6 +53,10 @@ public record Sites(
         return moves.stream().reduce((earlier, later) -> later);
     }
 
+    public int promotions() {
+        return (int) moves.stream().filter(Move::promotion).count();
+    }
+
     public NodeConfig keeperAt(String site) {
         NodeConfig keeper = keepers.get(site);
         if (keeper == null) {

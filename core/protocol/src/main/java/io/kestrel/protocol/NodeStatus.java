@@ -14,6 +14,7 @@ import java.util.List;
  * @param remark why it is slow or has given up the lead, although it works; or empty
  * @param processorPercent how much of the processor time that it wants it gets; zero if that is not known
  * @param standbyLagMs from a keeper: the age of what a promotion would keep
+ * @param promotions from a replica or a keeper: how many the cluster's file recorded when it started
  */
 public record NodeStatus(
         String name,
@@ -33,12 +34,19 @@ public record NodeStatus(
         @Since(4) List<String> keepingUp,
         @Since(5) String remark,
         @Since(5) int processorPercent,
-        @Since(5) long standbyLagMs) {
+        @Since(5) long standbyLagMs,
+        @Since(6) int promotions) {
     /** In the refusal of an outside key by a process that is running, but cut off. */
     public static final String CANNOT_TELL = "cannot tell whether the key has been revoked";
 
     /** The entry at {@code appliedIndex} is so much work that it is still being applied. */
     public static final long NO_DIGEST = 0;
+
+    /** Before {@link #withPromotions}. */
+    public NodeStatus(
+            String name, String role, long term, String leader, String waitingFor, List<Member> members, long lastIndex, long commitIndex, long appliedIndex, long snapshotIndex, long digest, List<Output> outputs, List<Input> inputs, List<String> alarms, List<String> keepingUp, String remark, int processorPercent, long standbyLagMs) {
+        this(name, role, term, leader, waitingFor, members, lastIndex, commitIndex, appliedIndex, snapshotIndex, digest, outputs, inputs, alarms, keepingUp, remark, processorPercent, standbyLagMs, 0);
+    }
 
     /** Of a node that is in no replicated group. */
     public static NodeStatus withoutLog(String name, String role, String waitingFor, List<Input> inputs) {
@@ -72,18 +80,22 @@ public record NodeStatus(
     }
 
     public NodeStatus withAlarms(List<String> raised) {
-        return with(raised, remark, processorPercent, standbyLagMs);
+        return with(raised, remark, processorPercent, standbyLagMs, promotions);
     }
 
     public NodeStatus withHealth(String said, int percent) {
-        return with(alarms, said, percent, standbyLagMs);
+        return with(alarms, said, percent, standbyLagMs, promotions);
     }
 
     public NodeStatus withStandbyLag(long lagMs) {
-        return with(alarms, remark, processorPercent, lagMs);
+        return with(alarms, remark, processorPercent, lagMs, promotions);
     }
 
-    private NodeStatus with(List<String> raised, String said, int percent, long lagMs) {
+    public NodeStatus withPromotions(int count) {
+        return with(alarms, remark, processorPercent, standbyLagMs, count);
+    }
+
+    private NodeStatus with(List<String> raised, String said, int percent, long lagMs, int promoted) {
         return new NodeStatus(
                 name,
                 role,
@@ -102,7 +114,8 @@ public record NodeStatus(
                 keepingUp,
                 said,
                 percent,
-                lagMs);
+                lagMs,
+                promoted);
     }
 
     /**

@@ -113,7 +113,7 @@ class SitesTest {
             local.run("start oms-1-a").failedWith(2, "which is the standby");
             Path stale = Files.writeString(local.dir().resolve("old.toml"), oldFile);
             Run.kestrel(List.of("node", "--config", stale.toString(), "oms-1-a"))
-                    .failedWith(1, "serves in a later generation");
+                    .failedWith(1, "knows of a promotion");
 
             local.ok("resume");
             local.ok("up");
@@ -162,7 +162,7 @@ class SitesTest {
                 Files.readString(file).replaceFirst("snapshot_every_bytes = .*", "snapshot_every_bytes = 262144"));
     }
 
-    private static void awaitStandby(TestCluster local, NodeProcess keeper) throws IOException {
+    static void awaitStandby(TestCluster local, NodeProcess keeper) throws IOException {
         keeper.start();
         try (Cluster cluster = local.open()) {
             assertThat(Await.until(
@@ -183,7 +183,7 @@ class SitesTest {
     }
 
     /** The ledger's trades and transfers lead to the new balances, with nothing for an opening to make up. */
-    private static void assertWholeRecord(TestCluster local) {
+    static void assertWholeRecord(TestCluster local) {
         assertThat(local.ok("verify"))
                 .anyMatch(line -> line.contains("its entries add up"))
                 .noneMatch(line -> line.matches(".*(undid posted entries in [1-9]|LOST).*"));

@@ -196,7 +196,7 @@ public final class Node {
                 routes.outputs(),
                 adapter.inputs());
         List<String> own = atRest ? program.alarms() : List.of();
-        return status.withAlarms(
+        return status.withPromotions(config.sites().promotions()).withAlarms(
                 Stream.concat(own.stream(), routes.alarms().stream()).toList());
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.cli.access;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
+import io.kestrel.operations.site.StandbyStatus;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.OmsChange;
 import java.io.IOException;
@@ -23,6 +24,7 @@ public final class Revocation {
     private final List<OmsClient> groups;
     private final Identity subject;
     private final Map<Integer, String> failures = new ConcurrentSkipListMap<>();
+    private final Map<Integer, String> unconfirmed = new ConcurrentSkipListMap<>();
     private volatile boolean news;
 
     /** Tells the replicated groups, and returns a line for each that has failed. */
@@ -56,6 +58,7 @@ public final class Revocation {
             inOms.join();
         }
         all.addAll(failures.values());
+        all.addAll(unconfirmed.values());
         return all;
     }
 
@@ -90,7 +93,10 @@ public final class Revocation {
                     news = true;
                 }
             }
-            keys().forEach(key -> group.change(new OmsChange.Revoke(key)));
+            for (Identity key : keys()) {
+                StandbyStatus.unconfirmed(() -> group.change(new OmsChange.Revoke(key)))
+                        .ifPresent(cause -> unconfirmed.put(at, "oms-" + (at + 1) + ": " + cause));
+            }
         } catch (KestrelException e) {
             failures.put(at, "oms-" + (at + 1) + ": " + e.getMessage());
         }

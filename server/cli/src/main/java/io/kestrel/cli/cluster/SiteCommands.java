@@ -9,7 +9,9 @@ import io.kestrel.operations.site.StandbyStatus;
 import io.kestrel.operations.site.Switchover;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -44,21 +46,31 @@ public final class SiteCommands {
         }
     }
 
+    /** A command that needs some nodes stopped, on hosts where it cannot stop them. */
+    abstract static class MoveCommand extends ClusterCommand {
+        @Option(
+                names = "--stopped",
+                paramLabel = "NODE",
+                split = ",",
+                description = "Confirms that these nodes, whose hosts do not answer, are stopped.")
+        Set<String> saidStopped = new HashSet<>();
+    }
+
     @Command(name = "switchover", description = "Move the venue to its standby site while it trades. Nothing is lost.")
-    public static final class Switch extends ClusterCommand {
+    public static final class Switch extends MoveCommand {
         @Option(names = "--to", paramLabel = "SITE", required = true)
         private String site;
 
         @Override
         public void run(Cluster cluster) throws IOException {
-            new Switchover(cluster, System.out::println).to(site);
+            new Switchover(cluster, saidStopped, System.out::println).to(site);
         }
     }
 
     @Command(
             name = "promote",
             description = "Have the standby site serve after the other is lost. The venue comes up halted.")
-    public static final class Promote extends ClusterCommand {
+    public static final class Promote extends MoveCommand {
         @Parameters(paramLabel = "SITE")
         private String site;
 
@@ -70,7 +82,7 @@ public final class SiteCommands {
 
         @Override
         public void run(Cluster cluster) throws IOException {
-            Promotion promotion = new Promotion(cluster, site, System.out::println);
+            Promotion promotion = new Promotion(cluster, site, saidStopped, System.out::println);
             if (!acceptsLoss || !oldSiteStopped || cluster.hasGivenKey()) {
                 throw new IllegalArgumentException(
                         "nothing was changed. A promotion takes no --key-file, and needs --accept-data-loss and --old-site-is-stopped; "

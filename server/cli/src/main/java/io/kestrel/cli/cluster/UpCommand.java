@@ -27,6 +27,9 @@ public final class UpCommand implements Callable<Integer> {
     @Mixin
     private LayoutOptions layout;
 
+    @Mixin
+    private StandbyOption standby;
+
     @Override
     public Integer call() throws IOException {
         Optional<Path> newDir = target.newDir();
@@ -41,6 +44,7 @@ public final class UpCommand implements Callable<Integer> {
         }
         try (Cluster cluster =
                 newDir.isPresent() ? Cluster.create(newDir.get(), layout.toLastingLayout()) : target.open()) {
+            standby.applyTo(cluster, cluster.localProcesses());
             cluster.up();
             cluster.awaitWarm();
             ClusterStatus status = cluster.status();

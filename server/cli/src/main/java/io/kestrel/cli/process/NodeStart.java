@@ -11,13 +11,18 @@ import io.kestrel.monitoring.WebServer;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.FileWatch;
 import io.kestrel.operations.RollWatch;
+import io.kestrel.operations.Threads;
 import io.kestrel.operations.process.HostResources;
+import io.kestrel.operations.process.NodeProcess;
 import io.kestrel.operations.secrets.NodeKeys;
 import io.kestrel.operations.site.SiteWatch;
+import io.kestrel.operations.site.StandbyNote;
+import io.kestrel.operations.site.StandbyStatus;
 import io.kestrel.platform.Credentials;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
+import io.kestrel.platform.Worker;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Tls;
 import io.kestrel.platform.real.cores.Seating;
@@ -26,6 +31,7 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.metrics.Metric;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +52,8 @@ record NodeStart(
         Probes probes,
         Warming warming,
         AtomicBoolean leads) {
+    private static final Duration ASK_AGAIN = Duration.ofMillis(100);
+
     static NodeStart of(Cluster cluster, NodeConfig node) throws IOException {
         Tls tls = cluster.secrets().nodeTls(node);
         NodeKeys keys = new NodeKeys(cluster.secrets(), node, tls);
@@ -100,15 +108,36 @@ record NodeStart(
     }
 
     /** Call it before the node serves. It ends the process, now or later, if another site has been promoted. */
-    void watchOtherSite() {
+    void watchOtherSite() throws IOException {
         if (config().sites().hasStandby() && !node.isKeeper()) {
             Consumer<String> exit = cause -> {
                 System.err.println("kestrel: " + cause);
                 Runtime.getRuntime().halt(1);
             };
             watch().onOvertaken(exit);
-            loop.call(() -> new SiteWatch(loop, config(), key(), exit)).awaitFirstRound();
+            SiteWatch sites = loop.call(() -> new SiteWatch(loop, config(), key(), exit));
+            sites.awaitFirstRound();
+            if (node.isReplica()) {
+                awaitLeaveToServe(sites);
+            }
         }
+    }
+
+    /** A node that a restore only asks ends with that command, or is of the bus, and no gateway runs meanwhile. */
+    private void awaitLeaveToServe(SiteWatch sites) throws IOException {
+        StandbyNote note = new StandbyNote(node);
+        if (!Boolean.getBoolean(NodeProcess.ONLY_ASKED) && note.exists()) {
+            if (note.mustAsk() && !sites.isVouchedFor()) {
+                loop.log("asks whether the standby site has been promoted. " + StandbyStatus.adviceOnSilence(config().sites()));
+            }
+            while (note.mustAsk() && !sites.isVouchedFor()) {
+                loop.execute(sites::askAround);
+                Threads.sleep(ASK_AGAIN);
+            }
+            note.write();
+        }
+        Worker disk = loop.call(() -> loop.worker("standby-note"));
+        var unused = sites.keeperHeard().thenRunAsync(() -> disk.run(note::write, () -> {}), loop);
     }
 
     ClusterConfig config() {

@@ -17,12 +17,14 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.Unconfirmed;
 import io.kestrel.protocol.metrics.Readings;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.buffer.MessageBuffer;
 import io.kestrel.stream.intake.ResultIntake;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -36,7 +38,7 @@ public final class OmsProgram implements Program {
     private final InputControl input;
     private final Batches batches;
     private final MemorySurvey memory;
-    private final HeldWithdrawals withdrawals;
+    private final HeldReplies replies;
 
     /** By matching group. Every turn walks it by index, since an iterator would be garbage. */
     private final List<ResultIntake> intakes = new ArrayList<>();
@@ -57,7 +59,7 @@ public final class OmsProgram implements Program {
                 node.proposer(),
                 new Survey(platform, node.key()),
                 node.config());
-        withdrawals = new HeldWithdrawals(node);
+        replies = new HeldReplies(node);
         // Gateways read reports from followers.
         node.replica().shareCommits();
         addIntakes();
@@ -101,11 +103,13 @@ public final class OmsProgram implements Program {
 
     @Override
     public void onCommand(CallerSession session, long call, DirectBuffer command, Consumer<NodeMessage> answer) {
-        if (withdrawals.holdsBack(command)) {
+        Optional<Unconfirmed> waits = replies.kindOf(command);
+        if (waits.isPresent()) {
             node.call(
                     command,
-                    reply -> withdrawals.confirm(
+                    reply -> replies.confirm(
                             session,
+                            waits.get(),
                             reply,
                             doubt -> answer.accept(
                                     doubt.isEmpty()
@@ -143,19 +147,19 @@ public final class OmsProgram implements Program {
 
     @Override
     public void releaseAnswers(long nowNs) {
-        withdrawals.poll(nowNs);
+        replies.poll(nowNs);
     }
 
     @Override
     public void onLeadChanged() {
         batches.clear();
-        withdrawals.clear();
+        replies.clear();
     }
 
     @Override
     public void forget(CallerSession session) {
         batches.forget(session);
-        withdrawals.forget(session);
+        replies.forget(session);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.kestrel.operations.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterEdits;
@@ -21,8 +23,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.agrona.IoUtil;
 
 /** Has the standby site serve after the other is lost. It turns the keeper's copy into a backup, and restores that. Run it again if it is interrupted. */
@@ -31,9 +36,12 @@ public final class Promotion {
     private final Sites sites;
     private final Sites.Move move;
     private final KeeperFolder keeper;
+    private final Set<String> saidStopped;
     private final Consumer<String> report;
 
-    public Promotion(Cluster cluster, String site, Consumer<String> report) {
+    /** {@code saidStopped} names silent nodes of that site that the operator knows to be stopped. */
+    public Promotion(Cluster cluster, String site, Set<String> saidStopped, Consumer<String> report) {
+        this.saidStopped = saidStopped;
         this.cluster = cluster;
         this.sites = cluster.config().sites();
         this.move = new Sites.Move(true, site);
@@ -48,8 +56,9 @@ public final class Promotion {
                 keeper.keeper().dataDir().resolve("promotion-" + (sites.moves().size() + (begun ? 0 : 1)));
         if (!begun) {
             stopEverything();
-            writeBackup(folder);
-            DurableFiles.edit(cluster.file(), ClusterEdits.withMove(Files.readString(cluster.file()), move));
+        }
+        if (keeper.hasCopy()) {
+            cut(folder, begun);
         }
         Files.readAllLines(folder.resolve("report.txt")).forEach(report);
         if (keeper.hasCopy()) {
@@ -72,71 +81,81 @@ public final class Promotion {
                             : keeper.keeper().name()
                                     + " has no whole copy of the cluster, so its site cannot be promoted");
         }
-        try (Cluster both = cluster.spanningSites()) {
-            for (ClusterStatus.NodeState node : both.status().nodes()) {
-                if (node.leads() && !sites.of(node.config()).equals(move.to())) {
-                    throw new KestrelException("the old site is not stopped: " + node.name() + " leads " + node.group()
-                            + ". Nothing was changed. Stop all its nodes, or use switchover");
-                }
+        SiteSteps steps = new SiteSteps(cluster);
+        Map<Boolean, List<NodeConfig>> isOwn = cluster.config().spanningSites().nodes().stream()
+                .collect(Collectors.partitioningBy(node -> sites.of(node).equals(move.to())));
+        for (ClusterStatus.NodeState node : steps.ask(requireNonNull(isOwn.get(false)))) {
+            // A replica that this command cannot stop may yet be elected.
+            if (node.leads() || (node.replica() != null && node.pid() == 0)) {
+                throw new KestrelException("the old site is not stopped: " + node.name()
+                        + (node.leads() ? " leads " : " runs in ") + node.group()
+                        + ". Nothing was changed. Stop all its nodes, or use switchover");
             }
         }
-        new SiteSteps(cluster)
-                .requireStoppedElsewhere(cluster.config().spanningSites().nodes().stream()
-                        .filter(node -> sites.of(node).equals(move.to()))
-                        .toList());
+        steps.requireStoppedElsewhere(requireNonNull(isOwn.get(true)), saidStopped);
         cluster.down();
     }
 
-    private void writeBackup(Path folder) throws IOException {
-        IoUtil.delete(folder.toFile(), true);
-        PrivateFiles.folder(folder);
-        ClusterConfig config = cluster.config();
+    /**
+     * The file's edit decides the promotion. Before it, nothing is written that a keeper would miss, so the promotion can be abandoned.
+     * After it, no keeper runs here, and no ledger until the copy is deleted.
+     */
+    private void cut(Path folder, boolean begun) throws IOException {
         // The lock keeps out a supervisor that would start the keeper again.
         try (FileDisk locked = FileDisk.lock(keeper.keeper().dataDir());
                 FinalCut cut = new FinalCut(keeper, report)) {
-            long highest = Math.max(cut.highestGeneration(), new GenerationRecord(cluster.file()).highest());
-            long interim = sites.generationAfter(highest, move.to());
-            long generation = sites.generationAfter(interim, move.to());
-            if (generation > Generations.LAST) {
-                throw new IllegalArgumentException("a cluster has at most " + Generations.LAST + " generations");
+            if (begun) {
+                cut.settle(Backup.open(folder).manifest().generation());
+            } else {
+                writeBackup(cut, folder);
+                locked.syncFolder();
+                DurableFiles.edit(cluster.file(), ClusterEdits.withMove(Files.readString(cluster.file()), move));
             }
-            cut.settle(interim);
-            List<Manifest.Part> parts = new ArrayList<>();
-            for (String group : cut.groups()) {
-                Path file = Backup.snapshotIn(folder, group);
-                cut.writeSnapshot(group, file);
-                DurableFiles.sync(file);
-                parts.add(Backup.measure(folder, file));
-            }
-            long timeMs = System.currentTimeMillis();
-            Manifest manifest = new Manifest(config.id(), interim, timeMs, cut.groups(), List.of(), parts);
-            Restorer.requireGroupsOf(new Backup(folder, manifest), config);
-            RecordFile.write(folder.resolve(Backup.MANIFEST), Manifest.class, manifest);
-
-            Position next = new Position(Generations.start(generation), 0);
             cut.record(
-                    Keeper.ledgerAmong(move.to().equals(sites.standby()) ? sites.waiting() : config.nodes()),
-                    config.id(),
-                    next,
+                    Keeper.ledgerAmong(
+                            move.to().equals(sites.standby())
+                                    ? sites.waiting()
+                                    : cluster.config().nodes()),
+                    cluster.config().id(),
+                    startOf(Plan.read(folder.resolve("plan")).generation()),
                     report);
-            List<Plan.Tail> tails = config.publishedStreams().stream()
-                    .map(stream -> new Plan.Tail(stream, next))
-                    .toList();
-            new Plan(
-                            config.id(),
-                            timeMs,
-                            generation,
-                            true,
-                            tails,
-                            cut.revoked(),
-                            timeMs,
-                            List.of(),
-                            List.of(),
-                            List.of())
-                    .write(folder.resolve("plan"));
-            writeReport(cut, folder, next);
-            locked.syncFolder();
         }
+    }
+
+    private void writeBackup(FinalCut cut, Path folder) throws IOException {
+        IoUtil.delete(folder.toFile(), true);
+        PrivateFiles.folder(folder);
+        ClusterConfig config = cluster.config();
+        long highest = Math.max(cut.highestGeneration(), new GenerationRecord(cluster.file()).highest());
+        long interim = sites.generationAfter(highest, move.to());
+        long generation = sites.generationAfter(interim, move.to());
+        if (generation > Generations.LAST) {
+            throw new IllegalArgumentException("a cluster has at most " + Generations.LAST + " generations");
+        }
+        cut.settle(interim);
+        List<Manifest.Part> parts = new ArrayList<>();
+        for (String group : cut.groups()) {
+            Path file = Backup.snapshotIn(folder, group);
+            cut.writeSnapshot(group, file);
+            DurableFiles.sync(file);
+            parts.add(Backup.measure(folder, file));
+        }
+        long timeMs = System.currentTimeMillis();
+        Manifest manifest = new Manifest(config.id(), interim, timeMs, cut.groups(), List.of(), parts);
+        Restorer.requireGroupsOf(new Backup(folder, manifest), config);
+        RecordFile.write(folder.resolve(Backup.MANIFEST), Manifest.class, manifest);
+
+        Position next = startOf(generation);
+        List<Plan.Tail> tails = config.publishedStreams().stream()
+                .map(stream -> new Plan.Tail(stream, next))
+                .toList();
+        new Plan(config.id(), timeMs, generation, true, tails, cut.revoked(), timeMs, List.of(), List.of(), List.of())
+                .write(folder.resolve("plan"));
+        writeReport(cut, folder, next);
+    }
+
+    private static Position startOf(long generation) {
+        return new Position(Generations.start(generation), 0);
     }
 
     private static void writeReport(FinalCut cut, Path folder, Position next) throws IOException {

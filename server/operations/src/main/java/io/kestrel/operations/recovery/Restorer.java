@@ -12,6 +12,7 @@ import io.kestrel.operations.Creation;
 import io.kestrel.operations.DurableFiles;
 import io.kestrel.operations.process.DataDisks;
 import io.kestrel.operations.process.NodeProcess;
+import io.kestrel.operations.site.StandbyNote;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scratchpad;
@@ -75,8 +76,8 @@ public final class Restorer {
                 restoreReplica(config, node);
             }
         }
-        if (backup.manifest().streams().isEmpty()) {
-            // It is a promotion's, which has filled one ledger. The others copy from that.
+        if (isPromotion()) {
+            // It has filled one ledger. The others copy from that.
             return;
         }
         if (plan.losesData()) {
@@ -85,6 +86,10 @@ public final class Restorer {
         } else {
             ledgers.restore();
         }
+    }
+
+    private boolean isPromotion() {
+        return backup.manifest().streams().isEmpty();
     }
 
     /** Where messages are saved for consumers that will no longer find them on the bus. */
@@ -146,6 +151,10 @@ public final class Restorer {
                         node.name() + " has already run in generation " + plan.generation() + "; make a new plan");
             }
             setAside(node, aside);
+            if (config.sites().hasStandby() && !isPromotion()) {
+                // The operator has chosen this site. But the keeper's old copy can still be promoted later.
+                new StandbyNote(node).excuseOneStart();
+            }
             SharedScratchpad.delete(node.hosting().witnessDir(), config.id(), node.name());
             SharedScratchpad witness = SharedScratchpad.open(node.hosting().witnessDir(), config.id(), node.name());
             if (bus) {

@@ -5,6 +5,7 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LoggedGroups;
 import io.kestrel.operations.Maintenance;
+import io.kestrel.operations.site.StandbyStatus;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
@@ -90,13 +91,18 @@ public final class SecretRotation {
 
     private void revoke(List<Identity> origins) throws IOException {
         new LoggedGroups(cluster).requireInFile();
-        origins.forEach(origin -> cluster.venue().changeEverywhere(new OmsChange.Revoke(origin)));
+        List<String> unconfirmed = origins.stream()
+                .flatMap(origin -> StandbyStatus.unconfirmed(() -> cluster.venue().changeEverywhere(new OmsChange.Revoke(origin))).stream())
+                .toList();
         List<String> failures = new Maintenance(cluster, line -> {}).revokeOnReplicas(origins);
         if (!failures.isEmpty()) {
             throw new KestrelException(
                     String.join("\n", failures) + "\nOnce these groups have leaders, run this again");
         }
         Maintenance.awaitRevocationDelay();
+        if (!unconfirmed.isEmpty()) {
+            throw new KestrelException(unconfirmed.get(0));
+        }
     }
 
     private static List<Identity> origins(Set<Scope> scopes, List<String> tags) {

@@ -7,6 +7,7 @@ import io.kestrel.client.Waiting;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Maintenance;
 import io.kestrel.operations.Venue;
+import io.kestrel.operations.site.StandbyStatus;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.FeeRates;
@@ -138,9 +139,10 @@ final class Newcomers {
         List<Identity> revoked = revocations();
         for (OmsClient group : venue.groups()) {
             Set<Identity> known = Set.copyOf(group.revocations());
+            // A copy needs no confirmation, since the setup after a promotion would make it again.
             revoked.stream()
                     .filter(key -> !known.contains(key))
-                    .forEach(key -> warnIfFull(key, () -> group.change(new OmsChange.Revoke(key))));
+                    .forEach(key -> warnIfFull(key, () -> StandbyStatus.unconfirmed(() -> group.change(new OmsChange.Revoke(key)))));
         }
         revokeOnReplicas(cluster.config().replicatedGroups(), revoked);
     }

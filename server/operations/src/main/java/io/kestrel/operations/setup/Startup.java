@@ -9,6 +9,7 @@ import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.operations.process.NodeProcess;
 import io.kestrel.operations.process.Ports;
 import io.kestrel.operations.site.SiteSteps;
+import io.kestrel.operations.site.StandbyNote;
 import io.kestrel.operations.site.StandbyStatus;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TradingState;
@@ -38,6 +39,9 @@ public final class Startup {
 
     public ClusterStatus run() throws IOException {
         new SiteSteps(cluster).requireMoveFinished();
+        if (mustAskTheKeeper()) {
+            StandbyStatus.launchKeeper(cluster);
+        }
         ClusterStatus status = open();
         StandbyStatus.startKeeper(cluster);
         return status;
@@ -65,6 +69,15 @@ public final class Startup {
                         && stuck(status).isEmpty());
         requireFlow();
         return cluster.status();
+    }
+
+    private boolean mustAskTheKeeper() throws IOException {
+        for (NodeProcess process : cluster.localProcesses()) {
+            if (new StandbyNote(process.node()).mustAsk()) {
+                return cluster.config().sites().hasStandby();
+            }
+        }
+        return false;
     }
 
     /** Starts a new group, and returns once all its members answer and one leads. */
@@ -130,7 +143,10 @@ public final class Startup {
                     + cluster.status().nodes().stream()
                             .filter(node -> !node.isHealthy() || !node.note().isEmpty())
                             .map(node -> "\n  " + node.summary())
-                            .collect(Collectors.joining()));
+                            .collect(Collectors.joining())
+                    + (mustAskTheKeeper() && StandbyStatus.of(cluster).keeper().replica() == null
+                            ? "\n" + StandbyStatus.adviceOnSilence(cluster.config().sites())
+                            : ""));
         }
     }
 

@@ -5,7 +5,8 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Sites;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
-import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.ClusterStatus.NodeState;
+import io.kestrel.operations.StatusSurvey;
 import io.kestrel.operations.setup.Startup;
 import io.kestrel.operations.standby.KeeperFolder;
 import io.kestrel.protocol.BusCall;
@@ -13,10 +14,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** What a switchover and a promotion both do. */
 public record SiteSteps(Cluster cluster) {
     private static final Duration CALL = Duration.ofSeconds(60);
+    private static final Duration STATUS = Duration.ofSeconds(2);
 
     public void requireHostOf(NodeConfig keeper) throws IOException {
         if (!cluster.isLocal(keeper)) {
@@ -37,11 +42,28 @@ public record SiteSteps(Cluster cluster) {
 
     /** Fails, with what the operator must do, unless those of the nodes that are on other hosts answer. */
     public void requireRunningElsewhere(List<NodeConfig> nodes, String steps) throws IOException {
-        require(nodes, false, steps);
+        List<NodeConfig> elsewhere = new ArrayList<>();
+        for (NodeConfig node : nodes) {
+            if (!cluster.isLocal(node)) {
+                elsewhere.add(node);
+            }
+        }
+        refuseFor(namesOf(ask(elsewhere), node -> !answers(node)), steps);
     }
 
-    public void requireStoppedElsewhere(List<NodeConfig> nodes) throws IOException {
-        require(nodes, true, "Stop them");
+    /**
+     * Fails unless each node is seen to be stopped, or is a process of this folder's, which the caller can stop. One that is silent may be
+     * frozen or cut off, so it needs the operator's word.
+     */
+    public void requireStoppedElsewhere(List<NodeConfig> nodes, Set<String> saidStopped) throws IOException {
+        List<NodeState> others = ask(nodes).stream().filter(node -> node.pid() == 0).toList();
+        refuseFor(namesOf(others, SiteSteps::answers), "Stop them");
+        List<String> silent = namesOf(others, node -> node.role().equals("unreachable") && !saidStopped.contains(node.name()));
+        refuseFor(silent, "They do not answer, which does not show that they are stopped. Make sure of that, add --stopped " + String.join(",", silent));
+    }
+
+    public static boolean answers(NodeState node) {
+        return !node.role().equals("down") && !node.role().equals("unreachable");
     }
 
     /** As {@link Cluster#up}, but leaves the other site alone. */
@@ -60,23 +82,23 @@ public record SiteSteps(Cluster cluster) {
         }
     }
 
-    private void require(List<NodeConfig> nodes, boolean stopped, String steps) throws IOException {
-        List<String> wrong = new ArrayList<>();
-        try (Cluster both = cluster.spanningSites()) {
-            ClusterStatus status = null;
-            for (NodeConfig node : nodes) {
-                if (!cluster.isLocal(node)) {
-                    status = status == null ? both.status() : status;
-                    String role = status.node(node.name()).role();
-                    if (stopped != (role.equals("down") || role.equals("unreachable"))) {
-                        wrong.add(node.name());
-                    }
-                }
-            }
+    /** What each node says now. All are asked at once. */
+    public List<NodeState> ask(List<NodeConfig> nodes) throws IOException {
+        List<CompletableFuture<NodeState>> answers = new ArrayList<>();
+        for (NodeConfig node : nodes) {
+            answers.add(new StatusSurvey(cluster).ask(cluster.process(node.name()), STATUS));
         }
-        if (!wrong.isEmpty()) {
-            throw new KestrelException("this waits for " + String.join(", ", wrong) + ", on other hosts. " + steps
+        return answers.stream().map(CompletableFuture::join).toList();
+    }
+
+    private static void refuseFor(List<String> nodes, String steps) {
+        if (!nodes.isEmpty()) {
+            throw new KestrelException("this waits for " + String.join(", ", nodes) + ", on other hosts. " + steps
                     + ", and run this again");
         }
+    }
+
+    private static List<String> namesOf(List<NodeState> nodes, Predicate<NodeState> which) {
+        return nodes.stream().filter(which).map(NodeState::name).toList();
     }
 }

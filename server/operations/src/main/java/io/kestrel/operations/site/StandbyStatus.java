@@ -1,5 +1,6 @@
 package io.kestrel.operations.site;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.config.Sites;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
@@ -7,6 +8,7 @@ import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.StatusSurvey;
 import io.kestrel.operations.process.NodeProcess;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Unconfirmed;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -45,18 +47,47 @@ public record StandbyStatus(String site, ClusterStatus.NodeState keeper, Optiona
         return ask(cluster, CALL).join().orElseThrow();
     }
 
+    public static String adviceOnSilence(Sites sites) {
+        return "While no group has a leader, replicas wait for an answer from "
+                + sites.keeperAt(sites.standby()).name() + ". If you know that " + sites.standby()
+                + " has not been promoted, run up or start with --standby-is-not-promoted";
+    }
+
+    /** Starts the keeper if it is on this machine, and does not wait. */
+    public static Optional<NodeProcess> launchKeeper(Cluster cluster) throws IOException {
+        Sites sites = cluster.config().sites();
+        if (!sites.hasStandby() || !cluster.isLocal(sites.keeperAt(sites.standby()))) {
+            return Optional.empty();
+        }
+        NodeProcess keeper = cluster.process(sites.keeperAt(sites.standby()).name());
+        keeper.start();
+        return Optional.of(keeper);
+    }
+
     /** Starts the keeper if it is on this machine, and gives it a minute to catch up. A large cluster takes longer. */
     public static void startKeeper(Cluster cluster) throws IOException {
-        Sites sites = cluster.config().sites();
-        if (sites.hasStandby() && cluster.isLocal(sites.keeperAt(sites.standby()))) {
-            NodeProcess keeper = cluster.process(sites.keeperAt(sites.standby()).name());
-            keeper.start();
+        NodeProcess keeper = launchKeeper(cluster).orElse(null);
+        if (keeper != null) {
             Await.until(Duration.ofMinutes(1), () -> {
                 if (!keeper.isRunning()) {
                     throw keeper.exited();
                 }
                 return of(cluster).isCurrent();
             });
+        }
+    }
+
+    /** Makes a revocation. If it is in force, but the standby lacks it, that is returned, so that the caller can first revoke the rest. */
+    public static Optional<String> unconfirmed(Runnable revocation) {
+        try {
+            revocation.run();
+            return Optional.empty();
+        } catch (KestrelException e) {
+            // Each group that failed has a line.
+            if (String.valueOf(e.getMessage()).lines().allMatch(line -> line.contains(Unconfirmed.REVOCATION.text))) {
+                return Optional.of(Unconfirmed.REVOCATION.text);
+            }
+            throw e;
         }
     }
 

@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -48,9 +49,12 @@ public final class Switchover {
 
     private final Cluster cluster;
     private final Sites sites;
+    private final Set<String> saidStopped;
     private final Consumer<String> progress;
 
-    public Switchover(Cluster cluster, Consumer<String> progress) {
+    /** {@code saidStopped} names silent nodes that the operator knows to be stopped. */
+    public Switchover(Cluster cluster, Set<String> saidStopped, Consumer<String> progress) {
+        this.saidStopped = saidStopped;
         this.cluster = cluster;
         this.sites = cluster.config().sites();
         this.progress = progress;
@@ -66,7 +70,7 @@ public final class Switchover {
             throw new IllegalArgumentException(site + " is the site that serves");
         }
         try (Cluster moved = cluster.reopen()) {
-            new Switchover(moved, progress).finish();
+            new Switchover(moved, saidStopped, progress).finish();
         }
     }
 
@@ -83,7 +87,7 @@ public final class Switchover {
             }
         }
         // One that was started before the move would join with a folder that its next start sets aside.
-        new SiteSteps(cluster).requireStoppedElsewhere(sites.waiting());
+        new SiteSteps(cluster).requireStoppedElsewhere(sites.waiting(), saidStopped);
         stop(Ledgers.all(cluster.config()));
         for (int group = 1; group <= cluster.config().groups("oms"); group++) {
             NodeStatus leader = requireNonNull(
@@ -196,6 +200,6 @@ public final class Switchover {
     private void stop(List<NodeConfig> nodes) throws IOException {
         NodeProcess.stop(
                 nodes.stream().map(node -> cluster.process(node.name())).toList());
-        new SiteSteps(cluster).requireStoppedElsewhere(nodes);
+        new SiteSteps(cluster).requireStoppedElsewhere(nodes, saidStopped);
     }
 }

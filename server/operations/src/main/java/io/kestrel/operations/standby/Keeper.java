@@ -103,6 +103,7 @@ public final class Keeper {
                         "follower",
                         promotable ? "" : "it has no whole copy yet: " + doing,
                         recorded)
+                .withPromotions(config.sites().promotions())
                 .withHealth(promotable ? doing : "", 0)
                 .withStandbyLag(
                         now != null && now.isCurrent() ? now.lagMs : Math.max(0, platform.epochMillis() - keptMs));

@@ -24,7 +24,8 @@ public record KeeperFolder(NodeConfig keeper) {
 
     /** {@code sites} are those of the cluster's file. */
     public void requireNeeded(Sites sites) throws IOException {
-        if (sites.of(keeper).equals(sites.serving()) && !hasCopy()) {
+        boolean promoted = sites.lastMove().filter(Sites.Move::promotion).isPresent();
+        if (sites.of(keeper).equals(sites.serving()) && (promoted || !hasCopy())) {
             throw new IllegalArgumentException(keeper.name() + " is at the site " + sites.serving()
                     + ", which serves. It has no copy left to keep");
         }
