@@ -30,7 +30,9 @@ public final class Mender {
     private long dueNs = System.nanoTime();
     private volatile boolean wanted;
     private boolean hurried;
+    private int lostRanges;
     private volatile String unmended = "";
+    private volatile boolean damaged;
 
     public Mender(Tables tables, RecordSource peers, String stream) {
         this.tables = tables;
@@ -41,6 +43,11 @@ public final class Mender {
     /** What the last pass could not mend, apart from what a restore has passed over. Any thread may ask. */
     public String unmended() {
         return unmended;
+    }
+
+    /** Whether some of {@link #unmended} is this database's own fault, and not a range that it was never given. */
+    public boolean isDamaged() {
+        return damaged;
     }
 
     /** What the last step has mended; empty if nothing. */
@@ -67,6 +74,7 @@ public final class Mender {
                 hurried = wanted;
                 wanted = false;
                 found.clear();
+                lostRanges = 0;
                 endId = tables.in(stream, PostedStream::cursor).id();
             }
             mended = checkNext();
@@ -86,6 +94,7 @@ public final class Mender {
             return mended || hurried || wanted;
         }
         unmended = found.stream().limit(3).collect(Collectors.joining(", ")) + (found.size() > 3 ? ", and more" : "");
+        damaged = found.size() > lostRanges;
         dueNs = nowNs + Math.max(LEAST_REST_NS, found.isEmpty() ? REST_FACTOR * (nowNs - startNs) : 0);
         // The next pass must not be answered from this connection's cache.
         tables.close();
@@ -138,6 +147,7 @@ public final class Mender {
                 gap.to().id(),
                 theirs instanceof Piece.Missing too ? too.gap().to().id() : Long.MAX_VALUE);
         if (gap.cause() != Gap.Cause.RESTORE) {
+            lostRanges += gap.cause() == Gap.Cause.LOST ? 1 : 0;
             found.add("IDs " + (afterId + 1) + " to " + id + " are "
                     + gap.cause().name().toLowerCase(Locale.ROOT) + " and no other ledger supplies them");
         }

@@ -9,6 +9,7 @@ import io.kestrel.operations.standby.Keeper;
 import io.kestrel.operations.standby.KeeperFolder;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.disk.FileDisk;
+import io.kestrel.protocol.metrics.Metric;
 import java.io.IOException;
 
 /** Runs a standby site's keeper. */
@@ -32,6 +33,7 @@ final class KeeperProcess {
                             loop,
                             readings -> readings.readyIf(
                                     keeper.status().waitingFor().isEmpty()));
+            start.probes().add(loop, readings -> readings.add(Metric.ALARM, "record_damaged", !keeper.status().alarms().isEmpty()));
             start.answerWith(NodeConfig.KEEPER, keeper::status, revoked);
             start.serve(revoked);
         }

@@ -11,9 +11,11 @@ import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Unconfirmed;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * What the standby site's keeper says of itself.
@@ -95,7 +97,16 @@ public record StandbyStatus(String site, ClusterStatus.NodeState keeper, Optiona
         return lagMs.orElse(Long.MAX_VALUE) < CURRENT_MS && keeper.remark().isEmpty();
     }
 
+    public List<String> alarms() {
+        NodeStatus said = keeper.replica();
+        return said == null ? List.of() : said.alarms();
+    }
+
     public String summary() {
+        return state() + alarms().stream().map(alarm -> "; ALARM: " + alarm).collect(Collectors.joining());
+    }
+
+    private String state() {
         return "the standby site " + site
                 + (lagMs.isPresent()
                         ? " is " + lagMs.getAsLong() + " ms behind, and could be promoted"

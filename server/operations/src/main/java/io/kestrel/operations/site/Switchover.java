@@ -77,7 +77,8 @@ public final class Switchover {
     /** Once the ledgers have stopped, nothing is trimmed that the standby's ledger lacks. */
     private void closeTheRecord() throws IOException {
         new SiteSteps(cluster).requireMoveFinished();
-        if (!Await.until(Duration.ofSeconds(10), () -> StandbyStatus.of(cluster).isCurrent())) {
+        if (!Await.until(Duration.ofSeconds(10), () -> StandbyStatus.of(cluster).isCurrent())
+                || !StandbyStatus.of(cluster).alarms().isEmpty()) {
             throw new KestrelException(
                     "nothing was changed, because " + StandbyStatus.of(cluster).summary());
         }

@@ -72,6 +72,14 @@ final class FarMender implements AutoCloseable {
         return news;
     }
 
+    /** A line for each stream whose damaged rows could not be mended. */
+    List<String> alarms() {
+        return rows.entrySet().stream()
+                .filter(each -> each.getValue().isDamaged())
+                .map(each -> "its ledger's " + each.getKey() + " is damaged: " + each.getValue().unmended())
+                .toList();
+    }
+
     @Override
     public void close() {
         tables.close();

@@ -49,6 +49,7 @@ public final class Keeper {
     private final Worker mending;
     private ClusterConfig config;
     private @Nullable Pursuit pursuit;
+    private List<String> alarms = List.of();
 
     /** By the cluster's clock, the time of the copy that could be promoted. Zero if there is none. */
     private volatile long keptMs;
@@ -104,6 +105,7 @@ public final class Keeper {
                         promotable ? "" : "it has no whole copy yet: " + doing,
                         recorded)
                 .withPromotions(config.sites().promotions())
+                .withAlarms(alarms)
                 .withHealth(promotable ? doing : "", 0)
                 .withStandbyLag(
                         now != null && now.isCurrent() ? now.lagMs : Math.max(0, platform.epochMillis() - keptMs));
@@ -302,6 +304,7 @@ public final class Keeper {
             }
             mending.call(mender::step, news -> {
                 news.forEach(platform::log);
+                alarms = mender.alarms();
                 keepMending(mender);
             });
         }
