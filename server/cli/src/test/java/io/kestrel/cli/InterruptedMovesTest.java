@@ -1,0 +1,107 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.operations.Cluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Kills a move's command as soon as each of its steps shows, and runs it again, with three replicas in each group. */
+class InterruptedMovesTest {
+    @TempDir
+    private Path dir;
+
+    @Test
+    void aPromotionIsFinishedAfterAKillAtEachStep() throws Exception {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--standby")) {
+            String promote = SitesTest.PROMOTE + "standby";
+            local.ok(Tapes.load(dir, 2_000, 1));
+            local.ok("deposit --account 20 --asset 0 --amount 100 --id in");
+            local.ok("withdraw --account 20 --asset 0 --amount 30 --id out");
+            List<String> balances = local.ok("balances");
+            SitesTest.killTheServingSite(local);
+            Path folder = folderOf(local, "keeper-standby").resolve("promotion-1");
+            Path database = folderOf(local, "ledger-standby-1").resolve("ledger.db");
+
+            killWhen(local, promote, () -> Files.exists(folder));
+            Path aside = Files.move(database, dir.resolve("ledger.db"));
+            Files.createDirectory(database);
+            local.run(promote).failedWith(1, "ledger-standby-1's database");
+            // So no keeper meets a ledger that a promotion has begun to write.
+            local.run("start keeper-standby").failedWith(2, "which serves");
+            Files.delete(database);
+            Files.move(aside, database);
+
+            killWhen(local, promote, () -> fileOf(local).contains("generation = 4"));
+            for (String node : List.of("oms-1-standby-b", "matching-1-standby-a", "bus-1-standby-c")) {
+                Path data = folderOf(local, node);
+                killWhen(local, promote, () -> Files.exists(data.resolve("before-generation-4")));
+            }
+            for (String node : List.of("oms-1-standby-a", "ledger-standby-1")) {
+                killWhen(local, promote, local.process(node)::isRunning);
+            }
+            local.ok(promote);
+
+            assertThat(local.ok("balances")).isEqualTo(balances);
+            SitesTest.assertWholeRecord(local);
+        }
+    }
+
+    @Test
+    void aSwitchoverUnderLoadIsFinishedAfterAKillAtEachStep() throws Exception {
+        try (TestCluster local = new TestCluster(dir).up("--standby")) {
+            String move = "switchover --to standby";
+            try (OpenEndedLoad load = new OpenEndedLoad(local, 1_000)) {
+                killWhen(local, move, () -> !local.process("ledger-1").isRunning());
+                killWhen(local, move, () -> fileOf(local).contains("switchover to standby"));
+                killWhen(local, move, local.process("oms-1-standby-b")::isRunning);
+                for (String step : List.of("-standby-a is ready", "leads ", "-standby-c is ready")) {
+                    killWhen(local, move, () -> Files.readString(dir.resolve("command.txt")).contains(step));
+                }
+                killWhen(local, move, () -> !local.process("keeper-standby").isRunning());
+                killWhen(local, move, local.process("ledger-standby-1")::isRunning);
+                killWhen(local, move, () -> !local.process("oms-1-a").isRunning());
+                assertThat(local.ok(move)).last().asString().contains("standby serves", "could be promoted");
+                load.awaitMoreAnswers(1_000);
+                load.finishAndCheck();
+            }
+            SitesTest.assertWholeRecord(local);
+        }
+    }
+
+    /** The command may also end first, but only with success. */
+    private void killWhen(TestCluster local, String command, Callable<Boolean> step) throws Exception {
+        List<String> words = new ArrayList<>(List.of(command.split(" ", -1)));
+        words.addAll(1, List.of("--dir", local.dir().toString()));
+        Path output = dir.resolve("command.txt");
+        Process process = new ProcessBuilder(Run.commandLine(words))
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start();
+        try {
+            while (!step.call()) {
+                if (!process.isAlive()) {
+                    assertThat(process.exitValue()).as(Files.readString(output)).isZero();
+                    return;
+                }
+                Thread.sleep(2);
+            }
+        } finally {
+            process.destroyForcibly().onExit().join();
+        }
+    }
+
+    private static String fileOf(TestCluster local) throws IOException {
+        return Files.readString(Cluster.fileIn(local.dir()));
+    }
+
+    private static Path folderOf(TestCluster local, String node) throws IOException {
+        return local.process(node).node().dataDir();
+    }
+}
