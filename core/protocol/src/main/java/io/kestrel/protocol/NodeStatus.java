@@ -44,8 +44,44 @@ public record NodeStatus(
 
     /** Before {@link #withPromotions}. */
     public NodeStatus(
-            String name, String role, long term, String leader, String waitingFor, List<Member> members, long lastIndex, long commitIndex, long appliedIndex, long snapshotIndex, long digest, List<Output> outputs, List<Input> inputs, List<String> alarms, List<String> keepingUp, String remark, int processorPercent, long standbyLagMs) {
-        this(name, role, term, leader, waitingFor, members, lastIndex, commitIndex, appliedIndex, snapshotIndex, digest, outputs, inputs, alarms, keepingUp, remark, processorPercent, standbyLagMs, 0);
+            String name,
+            String role,
+            long term,
+            String leader,
+            String waitingFor,
+            List<Member> members,
+            long lastIndex,
+            long commitIndex,
+            long appliedIndex,
+            long snapshotIndex,
+            long digest,
+            List<Output> outputs,
+            List<Input> inputs,
+            List<String> alarms,
+            List<String> keepingUp,
+            String remark,
+            int processorPercent,
+            long standbyLagMs) {
+        this(
+                name,
+                role,
+                term,
+                leader,
+                waitingFor,
+                members,
+                lastIndex,
+                commitIndex,
+                appliedIndex,
+                snapshotIndex,
+                digest,
+                outputs,
+                inputs,
+                alarms,
+                keepingUp,
+                remark,
+                processorPercent,
+                standbyLagMs,
+                0);
     }
 
     /** Of a node that is in no replicated group. */

@@ -8,6 +8,7 @@ public enum Unconfirmed {
     public final String text;
 
     Unconfirmed(String change, String advice) {
-        text = "the " + change + " has been applied, but the standby site does not have it, so a promotion would undo it. " + advice;
+        text = "the " + change
+                + " has been applied, but the standby site does not have it, so a promotion would undo it. " + advice;
     }
 }

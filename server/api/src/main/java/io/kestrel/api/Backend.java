@@ -37,7 +37,10 @@ final class Backend {
         this.cluster = cluster;
         venue = cluster.venue().within(TIMEOUT);
         catalogue = new Recent<>(Duration.ofSeconds(1), () -> Catalogue.of(venue));
-        pastListings = new Recent<>(Duration.ofSeconds(5), () -> PastListings.read(record(), List.copyOf(ledgers()), venue.groups().size()));
+        pastListings = new Recent<>(
+                Duration.ofSeconds(5),
+                () -> PastListings.read(
+                        record(), List.copyOf(ledgers()), venue.groups().size()));
         venue.groups().forEach(group -> revocations.put(group, new RevocationCheck(group)));
     }
 

@@ -82,7 +82,8 @@ final class MarketHistory implements AutoCloseable {
 
     /** Files of 0.5.0 have every generation under the first one's keys. */
     private static void dropMixedGenerations(Statement statement) throws SQLException {
-        String mixed = "SELECT 1 FROM cursors, pragma_user_version WHERE user_version = 0 AND id >= " + Generations.start(2);
+        String mixed =
+                "SELECT 1 FROM cursors, pragma_user_version WHERE user_version = 0 AND id >= " + Generations.start(2);
         boolean drops;
         try (ResultSet row = statement.executeQuery(mixed)) {
             drops = row.next();
@@ -113,7 +114,9 @@ final class MarketHistory implements AutoCloseable {
         return inTransaction(() -> {
             List<Integer> found = new ArrayList<>();
             for (int next = 1; ; ) {
-                try (ResultSet row = bound("SELECT instrument FROM latest WHERE instrument >= ? ORDER BY 1 LIMIT 1", listing(next, 0))
+                try (ResultSet row = bound(
+                                "SELECT instrument FROM latest WHERE instrument >= ? ORDER BY 1 LIMIT 1",
+                                listing(next, 0))
                         .executeQuery()) {
                     if (!row.next()) {
                         return found;
@@ -297,8 +300,8 @@ final class MarketHistory implements AutoCloseable {
 
     private List<Trade> readLatest(long listing) throws SQLException {
         List<Trade> trades = new ArrayList<>();
-        try (ResultSet row = bound("SELECT trades FROM latest WHERE instrument = ?", listing)
-                .executeQuery()) {
+        try (ResultSet row =
+                bound("SELECT trades FROM latest WHERE instrument = ?", listing).executeQuery()) {
             var message = new Reader();
             for (var all = new Reader().wrap(new UnsafeBuffer(row.next() ? row.getBytes(1) : new byte[0]));
                     all.nextMessage(message); ) {

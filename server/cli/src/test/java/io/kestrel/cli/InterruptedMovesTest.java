@@ -62,7 +62,10 @@ class InterruptedMovesTest {
                 killWhen(local, move, () -> fileOf(local).contains("switchover to standby"));
                 killWhen(local, move, local.process("oms-1-standby-b")::isRunning);
                 for (String step : List.of("-standby-a is ready", "leads ", "-standby-c is ready")) {
-                    killWhen(local, move, () -> Files.readString(dir.resolve("command.txt")).contains(step));
+                    killWhen(
+                            local,
+                            move,
+                            () -> Files.readString(dir.resolve("command.txt")).contains(step));
                 }
                 killWhen(local, move, () -> !local.process("keeper-standby").isRunning());
                 killWhen(local, move, local.process("ledger-standby-1")::isRunning);

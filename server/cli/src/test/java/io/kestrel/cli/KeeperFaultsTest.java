@@ -66,18 +66,24 @@ class KeeperFaultsTest {
         try (TestCluster local = new TestCluster(dir).up("--replicas 1 --standby")) {
             NodeConfig ledger = local.process("ledger-standby-1").node();
             local.ok(DEPOSIT);
-            assertThat(Await.until(TestCluster.PATIENCE, () -> number(ledger, DEPOSITS) == 1)).isTrue();
+            assertThat(Await.until(TestCluster.PATIENCE, () -> number(ledger, DEPOSITS) == 1))
+                    .isTrue();
             local.ok("stop keeper-standby");
             local.ok("stop ledger-1");
             number(ledger, "UPDATE changes SET units = 1 WHERE name = 'in' RETURNING units");
 
             local.ok("start keeper-standby");
 
-            assertThat(Await.until(TestCluster.PATIENCE, () -> local.run("status").out().contains("ALARM: its ledger's changes-1 is damaged")))
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> local.run("status").out().contains("ALARM: its ledger's changes-1 is damaged")))
                     .isTrue();
             local.run("switchover --to standby").failedWith(1, "changes-1 is damaged");
             local.ok("start ledger-1");
-            assertThat(Await.until(TestCluster.PATIENCE, () -> !local.run("status").out().contains("is damaged"))).isTrue();
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> !local.run("status").out().contains("is damaged")))
+                    .isTrue();
         }
     }
 

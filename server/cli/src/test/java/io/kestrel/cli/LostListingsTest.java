@@ -58,16 +58,24 @@ class LostListingsTest {
             }
             assertThat(get("trades?symbol=I2").findValuesAsText("price")).containsExactly("7", "14");
             assertThat(get("tickers?symbol=I2").findValuesAsText("high")).containsExactly("14");
-            assertThat(get("candles?symbol=I2&interval=1d").findValuesAsText("high")).isSubsetOf(List.of("7", "14")).isNotEmpty();
+            assertThat(get("candles?symbol=I2&interval=1d").findValuesAsText("high"))
+                    .isSubsetOf(List.of("7", "14"))
+                    .isNotEmpty();
         }
     }
 
     private static void trade(TestCluster local, int instrument, long ticks, long lots) throws Exception {
         try (Cluster cluster = local.open();
-                Trader seller = Trader.connect(cluster.config().gatewayAddresses(), cluster.tradeKey(1), new TraderListener() {});
-                Trader buyer = Trader.connect(cluster.config().gatewayAddresses(), cluster.tradeKey(2), new TraderListener() {})) {
-            assertThat(seller.sell(instrument, ticks, lots, TimeInForce.GTC).get().isAccepted()).isTrue();
-            assertThat(buyer.buy(instrument, ticks, lots, TimeInForce.GTC).get().isAccepted()).isTrue();
+                Trader seller = Trader.connect(
+                        cluster.config().gatewayAddresses(), cluster.tradeKey(1), new TraderListener() {});
+                Trader buyer = Trader.connect(
+                        cluster.config().gatewayAddresses(), cluster.tradeKey(2), new TraderListener() {})) {
+            assertThat(seller.sell(instrument, ticks, lots, TimeInForce.GTC)
+                            .get()
+                            .isAccepted())
+                    .isTrue();
+            assertThat(buyer.buy(instrument, ticks, lots, TimeInForce.GTC).get().isAccepted())
+                    .isTrue();
         }
     }
 

@@ -107,7 +107,10 @@ class SiteReturnTest {
             local.run("revoke trade 1").failedWith(1, "the standby site does not have it");
             assertThat(revokedSerials(local)).containsExactly(1, 2);
             SitesTest.awaitStandby(local, keeper);
-            assertThat(Await.until(TestCluster.PATIENCE, () -> local.run("revoke trade 1 --serial 2").exit() == 0)).isTrue();
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> local.run("revoke trade 1 --serial 2").exit() == 0))
+                    .isTrue();
             SitesTest.killTheServingSite(local);
 
             // As a frozen process does, it takes connections and says nothing.
@@ -126,14 +129,17 @@ class SiteReturnTest {
 
     private static List<Integer> revokedSerials(TestCluster local) throws IOException {
         try (Cluster cluster = local.open()) {
-            return cluster.venue().groups().get(0).revocations().stream().map(key -> key.serial()).toList();
+            return cluster.venue().groups().get(0).revocations().stream()
+                    .map(key -> key.serial())
+                    .toList();
         }
     }
 
     private static void awaitNotes(TestCluster local) throws IOException {
         for (String node : REPLICAS) {
             Path note = local.process(node).node().dataDir().resolve("standby");
-            assertThat(Await.until(TestCluster.PATIENCE, () -> Files.exists(note))).isTrue();
+            assertThat(Await.until(TestCluster.PATIENCE, () -> Files.exists(note)))
+                    .isTrue();
         }
     }
 
@@ -166,7 +172,9 @@ class SiteReturnTest {
             }
         }
         for (String node : List.of("keeper-standby", "ledger-standby-1")) {
-            Files.move(from.dir().resolve("data").resolve(node), to.dir().resolve("data").resolve(node));
+            Files.move(
+                    from.dir().resolve("data").resolve(node),
+                    to.dir().resolve("data").resolve(node));
         }
     }
 }

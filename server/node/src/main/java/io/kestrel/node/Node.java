@@ -196,8 +196,9 @@ public final class Node {
                 routes.outputs(),
                 adapter.inputs());
         List<String> own = atRest ? program.alarms() : List.of();
-        return status.withPromotions(config.sites().promotions()).withAlarms(
-                Stream.concat(own.stream(), routes.alarms().stream()).toList());
+        return status.withPromotions(config.sites().promotions())
+                .withAlarms(
+                        Stream.concat(own.stream(), routes.alarms().stream()).toList());
     }
 
     public void measure(Readings readings) {

@@ -27,7 +27,9 @@ public final class PastListings {
                 past.add(
                         period.generation,
                         period.start.timeMs(),
-                        period.listings.values().stream().map(listed -> listed.instrument()).toList());
+                        period.listings.values().stream()
+                                .map(listed -> listed.instrument())
+                                .toList());
             }
             return past;
         });
@@ -63,7 +65,8 @@ public final class PastListings {
         }
         Instrument earliest = today;
         boolean same = false;
-        for (Map<Integer, Instrument> known : byGeneration.tailMap(from, true).descendingMap().values()) {
+        for (Map<Integer, Instrument> known :
+                byGeneration.tailMap(from, true).descendingMap().values()) {
             Instrument then = known.get(today.id());
             same = then != null && mayBe(then, earliest);
             earliest = then != null && same ? then : earliest;
@@ -73,6 +76,7 @@ public final class PastListings {
 
     /** An instrument's terms never change, and its symbol only when it gives that to a successor. */
     private static boolean mayBe(Instrument earlier, Instrument later) {
-        return earlier.equals(later) || earlier.withSymbol("RETIRED." + earlier.id()).equals(later);
+        return earlier.equals(later)
+                || earlier.withSymbol("RETIRED." + earlier.id()).equals(later);
     }
 }

@@ -45,6 +45,9 @@ class PastListingsTest {
     }
 
     private List<Integer> generationsOf(Instrument today) {
-        return IntStream.rangeClosed(1, 4).filter(generation -> past.isSameIn(generation, today)).boxed().toList();
+        return IntStream.rangeClosed(1, 4)
+                .filter(generation -> past.isSameIn(generation, today))
+                .boxed()
+                .toList();
     }
 }

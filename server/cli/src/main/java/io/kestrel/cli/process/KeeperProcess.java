@@ -33,7 +33,13 @@ final class KeeperProcess {
                             loop,
                             readings -> readings.readyIf(
                                     keeper.status().waitingFor().isEmpty()));
-            start.probes().add(loop, readings -> readings.add(Metric.ALARM, "record_damaged", !keeper.status().alarms().isEmpty()));
+            start.probes()
+                    .add(
+                            loop,
+                            readings -> readings.add(
+                                    Metric.ALARM,
+                                    "record_damaged",
+                                    !keeper.status().alarms().isEmpty()));
             start.answerWith(NodeConfig.KEEPER, keeper::status, revoked);
             start.serve(revoked);
         }

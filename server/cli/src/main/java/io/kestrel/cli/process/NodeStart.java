@@ -128,7 +128,8 @@ record NodeStart(
         StandbyNote note = new StandbyNote(node);
         if (!Boolean.getBoolean(NodeProcess.ONLY_ASKED) && note.exists()) {
             if (note.mustAsk() && !sites.isVouchedFor()) {
-                loop.log("asks whether the standby site has been promoted. " + StandbyStatus.adviceOnSilence(config().sites()));
+                loop.log("asks whether the standby site has been promoted. "
+                        + StandbyStatus.adviceOnSilence(config().sites()));
             }
             while (note.mustAsk() && !sites.isVouchedFor()) {
                 loop.execute(sites::askAround);

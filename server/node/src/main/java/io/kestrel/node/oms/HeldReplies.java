@@ -37,7 +37,9 @@ final class HeldReplies {
 
     /** What a command is, if its reply must wait. */
     Optional<Unconfirmed> kindOf(DirectBuffer command) {
-        if (!config.sites().hasStandby() || config.sites().withdrawsAlone() || !Codec.isOfKind(command, OmsCall.Admin.class)) {
+        if (!config.sites().hasStandby()
+                || config.sites().withdrawsAlone()
+                || !Codec.isOfKind(command, OmsCall.Admin.class)) {
             return Optional.empty();
         }
         OmsChange change = ((OmsCall.Admin) OmsCall.CODEC.decode(command)).change();
@@ -56,7 +58,8 @@ final class HeldReplies {
             // Its caller may have more keys to revoke, which must not each wait for a standby that is away.
             answer.accept(kind.text);
         } else {
-            held.add(new Held(session, kind, adapter.appliedIndex(), platform.nanoTime() + StandbyDesk.PATIENCE_NS, answer));
+            held.add(new Held(
+                    session, kind, adapter.appliedIndex(), platform.nanoTime() + StandbyDesk.PATIENCE_NS, answer));
         }
     }
 

@@ -92,7 +92,9 @@ public final class SecretRotation {
     private void revoke(List<Identity> origins) throws IOException {
         new LoggedGroups(cluster).requireInFile();
         List<String> unconfirmed = origins.stream()
-                .flatMap(origin -> StandbyStatus.unconfirmed(() -> cluster.venue().changeEverywhere(new OmsChange.Revoke(origin))).stream())
+                .flatMap(origin ->
+                        StandbyStatus.unconfirmed(() -> cluster.venue().changeEverywhere(new OmsChange.Revoke(origin)))
+                                .stream())
                 .toList();
         List<String> failures = new Maintenance(cluster, line -> {}).revokeOnReplicas(origins);
         if (!failures.isEmpty()) {

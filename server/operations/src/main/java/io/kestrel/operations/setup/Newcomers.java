@@ -142,7 +142,8 @@ final class Newcomers {
             // A copy needs no confirmation, since the setup after a promotion would make it again.
             revoked.stream()
                     .filter(key -> !known.contains(key))
-                    .forEach(key -> warnIfFull(key, () -> StandbyStatus.unconfirmed(() -> group.change(new OmsChange.Revoke(key)))));
+                    .forEach(key -> warnIfFull(
+                            key, () -> StandbyStatus.unconfirmed(() -> group.change(new OmsChange.Revoke(key)))));
         }
         revokeOnReplicas(cluster.config().replicatedGroups(), revoked);
     }

@@ -145,7 +145,9 @@ public final class Startup {
                             .map(node -> "\n  " + node.summary())
                             .collect(Collectors.joining())
                     + (mustAskTheKeeper() && StandbyStatus.of(cluster).keeper().replica() == null
-                            ? "\n" + StandbyStatus.adviceOnSilence(cluster.config().sites())
+                            ? "\n"
+                                    + StandbyStatus.adviceOnSilence(
+                                            cluster.config().sites())
                             : ""));
         }
     }

@@ -56,10 +56,15 @@ public record SiteSteps(Cluster cluster) {
      * frozen or cut off, so it needs the operator's word.
      */
     public void requireStoppedElsewhere(List<NodeConfig> nodes, Set<String> saidStopped) throws IOException {
-        List<NodeState> others = ask(nodes).stream().filter(node -> node.pid() == 0).toList();
+        List<NodeState> others =
+                ask(nodes).stream().filter(node -> node.pid() == 0).toList();
         refuseFor(namesOf(others, SiteSteps::answers), "Stop them");
-        List<String> silent = namesOf(others, node -> node.role().equals("unreachable") && !saidStopped.contains(node.name()));
-        refuseFor(silent, "They do not answer, which does not show that they are stopped. Make sure of that, add --stopped " + String.join(",", silent));
+        List<String> silent =
+                namesOf(others, node -> node.role().equals("unreachable") && !saidStopped.contains(node.name()));
+        refuseFor(
+                silent,
+                "They do not answer, which does not show that they are stopped. Make sure of that, add --stopped "
+                        + String.join(",", silent));
     }
 
     public static boolean answers(NodeState node) {

@@ -109,8 +109,9 @@ public final class SiteWatch {
 
     private void judge(NodeConfig node, NodeStatus said) {
         if (said.promotions() > sites.promotions()) {
-            onPromoted.accept(said.name() + " knows of a promotion that this node's file lacks, so this node must not serve."
-                    + " Copy the cluster's file from there");
+            onPromoted.accept(
+                    said.name() + " knows of a promotion that this node's file lacks, so this node must not serve."
+                            + " Copy the cluster's file from there");
         } else if (said.promotions() == sites.promotions() && said.name().equals(node.name())) {
             if (node.isKeeper() || (canVouchAsLeader(node) && said.role().equals("leader"))) {
                 vouchedFor = true;

@@ -76,7 +76,8 @@ final class FarMender implements AutoCloseable {
     List<String> alarms() {
         return rows.entrySet().stream()
                 .filter(each -> each.getValue().isDamaged())
-                .map(each -> "its ledger's " + each.getKey() + " is damaged: " + each.getValue().unmended())
+                .map(each -> "its ledger's " + each.getKey() + " is damaged: "
+                        + each.getValue().unmended())
                 .toList();
     }
 
