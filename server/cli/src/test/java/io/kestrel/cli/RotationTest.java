@@ -101,6 +101,7 @@ class RotationTest {
             String oldCheck = Files.readAllLines(own).get(1);
             local.ok("rotate secret add");
             local.ok("rotate secret use");
+            local.run("rotate secret retire --scope admin").failedWith(1, "ledger-1 still uses a key");
             local.ok("down");
             local.ok("up");
             local.ok("rotate secret retire --scope all");

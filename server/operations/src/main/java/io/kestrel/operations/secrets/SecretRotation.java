@@ -72,11 +72,15 @@ public final class SecretRotation {
         if (tags.isEmpty()) {
             throw new IllegalArgumentException("no earlier secret is left here; a rotation goes add, use, retire");
         }
-        if (scopes.stream().anyMatch(Scope::isOfNode)) {
-            holders.require((node, has) -> scopes.contains(has.scope()) && tags.contains(has.secret())
-                    ? "still uses a key from the secret " + has.secret()
-                            + ". Copy a new bundle to its host, and restart it"
-                    : "");
+        // A node without the secret checks the recovery key, which is an admin's, of the secret that its own key is
+        // from.
+        boolean admins = scopes.contains(Scope.ADMIN);
+        if (admins || scopes.stream().anyMatch(Scope::isOfNode)) {
+            holders.require((node, has) ->
+                    (scopes.contains(has.scope()) || (admins && !node.needsSecret())) && tags.contains(has.secret())
+                            ? "still uses a key from the secret " + has.secret()
+                                    + ". Copy a new bundle to its host, and restart it"
+                            : "");
         }
         Set<Identity> revoked = Set.copyOf(cluster.venue().groups().get(0).revocations());
         Set<Scope> left = EnumSet.allOf(Scope.class);
