@@ -7,6 +7,7 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.TradingState;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,6 +68,28 @@ class HaltBesideALostGroupTest {
                     assertThat(venue.groups()).allMatch(oms -> oms.listing(2).state() == state);
                 }
             }
+        }
+    }
+
+    @Test
+    void aMatchingGroupThatIsDownKeepsNobodyFromRunningAnothersMarkets() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1 --matching-groups 2");
+                Cluster cluster = local.open()) {
+            local.ok("deposit --account 1 --asset 1 --id coins --amount 10");
+            local.ok("deposit --account 2 --asset 0 --id cash --amount 1000");
+            try (TestTrader seller = new TestTrader(cluster, cluster.tradeKey(1));
+                    TestTrader buyer = new TestTrader(cluster, cluster.tradeKey(2))) {
+                assertThat(List.of(seller.sell(1, 100, 1), buyer.buy(1, 100, 1)))
+                        .containsOnly(Outcome.ACCEPTED);
+            }
+            local.ok("verify");
+            local.ok("stop matching-2-a");
+
+            assertThat(local.ok("bust --trade 1-1-1")).containsExactly("done");
+            local.ok("bands --instrument 1 --bps 100");
+            local.ok("cancel-book --instrument 1");
+            local.ok("auction --instrument 1");
+            local.ok("revoke watch 1 --serial 1");
         }
     }
 

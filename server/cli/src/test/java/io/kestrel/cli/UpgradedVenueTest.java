@@ -10,7 +10,6 @@ import io.kestrel.client.TraderOptions;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Key;
-import io.kestrel.platform.Link;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
@@ -94,7 +93,6 @@ class UpgradedVenueTest {
                     .containsOnly(Outcome.ACCEPTED);
         }
         old.ok(local, "verify");
-        local.run("bust --trade 1-1-1").failedWith(1, Link.UPGRADE_STEP);
         old.ok(local, "down");
         local.ok("up");
         for (String group : List.of("oms-1", "oms-2", "matching-1")) {

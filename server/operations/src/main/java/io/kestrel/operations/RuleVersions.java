@@ -32,24 +32,6 @@ public final class RuleVersions {
         this.group = group;
     }
 
-    /** For a feature of the fifth rules, which a group that has yet to start them would pass over. Their start has waited for every ledger. */
-    public static void requireFifthEverywhere(Cluster cluster) throws IOException {
-        Maintenance maintenance = new Maintenance(cluster, line -> {});
-        for (String group : cluster.config().replicatedGroups()) {
-            if (!Streams.kind(group).equals("bus")) {
-                maintenance.askLeader(group, leader -> {
-                    if (Rules.CODEC
-                                    .decode(leader.control(NodeMessage.GetRules::new, TIMEOUT))
-                                    .started()
-                            < 5) {
-                        throw new KestrelException(
-                                group + " has not started version 5 of its rules; finish the upgrade first");
-                    }
-                });
-            }
-        }
-    }
-
     /** The nodes besides replicas that have not said that they know this version. */
     public List<String> readersLacking(int version) {
         return cluster.config().readersOfGroups().stream()

@@ -6,7 +6,6 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Maintenance;
-import io.kestrel.operations.RuleVersions;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
@@ -109,9 +108,6 @@ public final class KeyCommands {
         @Override
         public void run(Cluster cluster) throws IOException {
             Identity named = identity();
-            if (named.scope() == Scope.WATCH || named.scope() == Scope.BROKER) {
-                RuleVersions.requireFifthEverywhere(cluster);
-            }
             if (named.scope().isOfNode()) {
                 cluster.secrets().ownKeys().requireKnownTo(cluster);
             }

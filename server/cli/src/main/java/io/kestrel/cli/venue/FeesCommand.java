@@ -3,7 +3,6 @@ package io.kestrel.cli.venue;
 import io.kestrel.cli.common.ClusterCommand;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
-import io.kestrel.operations.RuleVersions;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.FeeRates;
@@ -43,7 +42,6 @@ public final class FeesCommand extends ClusterCommand {
         Venue venue = cluster.venue();
         OmsClient holder = account == null ? venue.groups().get(0) : venue.holderOf(account);
         if (!rates.isEmpty() || useDefault) {
-            RuleVersions.requireFifthEverywhere(cluster);
             if (account == null) {
                 venue.changeEverywhere(new OmsChange.SetFees(0, rates));
             } else {

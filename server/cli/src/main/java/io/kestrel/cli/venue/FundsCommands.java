@@ -4,7 +4,6 @@ import io.kestrel.cli.common.ClusterCommand;
 import io.kestrel.cli.common.Output;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
-import io.kestrel.operations.RuleVersions;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.OmsCall;
@@ -32,7 +31,6 @@ public final class FundsCommands {
 
         @Override
         public void run(Cluster cluster) throws IOException {
-            RuleVersions.requireFifthEverywhere(cluster);
             cluster.venue().changeEverywhere(new OmsChange.ReportTransfers(!off));
             System.out.println("transfers are " + (off ? "not " : "") + "reported");
         }

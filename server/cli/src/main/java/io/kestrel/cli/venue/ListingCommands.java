@@ -5,7 +5,6 @@ import io.kestrel.cli.common.Output;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Bounds;
 import io.kestrel.operations.Cluster;
-import io.kestrel.operations.RuleVersions;
 import io.kestrel.operations.Venue;
 import io.kestrel.operations.setup.Setup;
 import io.kestrel.protocol.Instrument;
@@ -125,9 +124,6 @@ public final class ListingCommands {
             int group = matchingGroup == null ? venue.usualMatchingGroup(id) : matchingGroup;
             // Results that no consumer is registered for could be trimmed before they release any funds.
             Setup.registerConsumers(cluster);
-            if (closed) {
-                RuleVersions.requireFifthEverywhere(cluster);
-            }
             venue.list(new Instrument(id, symbol, tick, lot, group, baseAsset, quote), closed);
             System.out.println("instrument " + id + " is listed on matching-" + group);
         }

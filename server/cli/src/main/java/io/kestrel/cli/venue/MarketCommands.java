@@ -4,7 +4,6 @@ import io.kestrel.cli.common.ClusterCommand;
 import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.operations.Bounds;
 import io.kestrel.operations.Cluster;
-import io.kestrel.operations.RuleVersions;
 import io.kestrel.operations.venue.LastPrices;
 import io.kestrel.protocol.Band;
 import io.kestrel.protocol.OmsChange;
@@ -35,8 +34,6 @@ public final class MarketCommands {
             if (instrument < 1) {
                 throw new IllegalArgumentException("instruments count from 1");
             }
-            RuleVersions.requireFifthEverywhere(cluster);
-
             System.out.println("instrument " + instrument + " "
                     + change(cluster, cluster.venue().groups().get(0).listing(instrument)));
         }

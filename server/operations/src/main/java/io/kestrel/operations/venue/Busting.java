@@ -7,7 +7,6 @@ import io.kestrel.ledger.record.TradeSearch;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LoggedGroups;
-import io.kestrel.operations.RuleVersions;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.OmsCall;
@@ -24,7 +23,6 @@ public final class Busting {
 
     /** Returns whether the trade had been busted before. A refusal is an {@link OmsClient.Refused}, and leaves nothing reserved. */
     public static boolean bust(Cluster cluster, RecordSource record, TradeId id, Duration patience) throws IOException {
-        RuleVersions.requireFifthEverywhere(cluster);
         new LoggedGroups(cluster).requireThisGeneration();
         Venue venue = cluster.venue().within(patience);
         Trade trade = TradeSearch.find(record, venue.groups().size(), id)
