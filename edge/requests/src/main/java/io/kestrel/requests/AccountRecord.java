@@ -49,48 +49,81 @@ public record AccountRecord(RequestRecord record, int account) {
     public void read(PartTable table, OptionalLong fromMs, long toMs, Consumer<long[]> visitor) {
         long firstMs = fromMs.orElse(0);
         Column time = table == PartTable.REQUESTS ? RequestTable.TIME : Results.TIME;
-        for (Part part : record.parts(
+        Chain chain = record.whole(
                 Point.START,
+                table,
                 firstMs,
                 toMs,
-                fromMs.isEmpty() ? RequestRecord.Start.ANYWHERE : RequestRecord.Start.FOUNDING)) {
-            var later = new Acceptances(part);
-            record.scan(part, table, filter(), row -> {
-                if (time.of(row) >= firstMs && time.of(row) <= toMs) {
-                    if (table == PartTable.REQUESTS && RequestTable.OUTCOME.of(row) == RequestTable.PENDING) {
-                        later.complete(row);
+                fromMs.isEmpty() ? RequestRecord.Start.ANYWHERE : RequestRecord.Start.FOUNDING);
+        for (int at = 0; at < chain.stretches.size(); at++) {
+            if (chain.stretches.get(at).mayHaveRows(firstMs, toMs)) {
+                int place = at;
+                var later = new Acceptances(chain, at);
+                record.scan(chain.stretches.get(at), table, filter(), row -> {
+                    if (time.isIn(row)
+                            ? time.of(row) >= firstMs && time.of(row) <= toMs
+                            : takesUndated(chain, place, firstMs, toMs)) {
+                        if (table == PartTable.REQUESTS && RequestTable.OUTCOME.of(row) == RequestTable.PENDING) {
+                            later.complete(row);
+                        }
+                        visitor.accept(row);
                     }
-                    visitor.accept(row);
-                }
-            });
+                });
+            }
         }
+    }
+
+    /** A part that starts in the middle of a batch lacks that batch's time, which lies between those before and after. */
+    private static boolean takesUndated(Chain chain, int at, long fromMs, long toMs) {
+        long earliestMs =
+                chain.lastDated(at - 1).map(before -> before.part().firstMs()).orElse(0L);
+        long latestMs = chain.latestBefore(chain.stretches.get(at).overlaps() ? at + 1 : at);
+        if (fromMs <= earliestMs && latestMs <= toMs) {
+            return true;
+        } else if (toMs < earliestMs || latestMs < fromMs) {
+            return false;
+        }
+        throw new NotRecordedException("the record of requests lacks the time of a request after ID "
+                + chain.stretches.get(at).start().id() + "; ask for a wider range");
     }
 
     public Page closedOrders(Cursor from, int limit) {
         List<long[]> closed = new ArrayList<>();
         Cursor next = from;
         int scans = 0;
-        for (Part part : record.parts(from.after, from.fromMs, Long.MAX_VALUE, RequestRecord.Start.FOUNDING)) {
-            int skip = part.start().equals(from.after) ? from.rows : 0;
-            for (boolean more = true; more; ) {
-                next = new Cursor(from.fromMs, part.start(), skip);
+        Chain chain =
+                record.whole(from.after, PartTable.RESULTS, from.fromMs, Long.MAX_VALUE, RequestRecord.Start.FOUNDING);
+        for (Stretch stretch : chain.stretches) {
+            int skip = stretch.start().equals(from.after) ? from.rows : 0;
+            for (boolean more = stretch.mayHaveRows(from.fromMs, Long.MAX_VALUE); more; ) {
+                next = new Cursor(from.fromMs, stretch.start(), skip);
                 if (scans++ == SCANS_A_PAGE) {
                     return new Page(closed, next, true);
                 }
-                Question.Rows rows = record.scan(new Question.Scan(part, PartTable.RESULTS, filter(), skip, SCAN_ROWS));
-                for (long[] row : rows.decode(PartTable.RESULTS)) {
+                List<long[]> rows = resultsOf(stretch, skip);
+                for (long[] row : rows) {
                     if (Results.closes(row) && Results.TIME.of(row) >= from.fromMs) {
                         if (closed.size() == limit) {
                             return new Page(closed, next, true);
                         }
                         closed.add(row);
                     }
-                    next = new Cursor(from.fromMs, part.start(), ++skip);
+                    next = new Cursor(from.fromMs, stretch.start(), ++skip);
                 }
-                more = rows.count() == SCAN_ROWS;
+                more = rows.size() >= SCAN_ROWS;
             }
         }
         return new Page(closed, next, false);
+    }
+
+    private List<long[]> resultsOf(Stretch stretch, int skip) {
+        if (!stretch.overlaps()) {
+            return record.scan(new Question.Scan(stretch.first(), PartTable.RESULTS, filter(), skip, SCAN_ROWS))
+                    .decode(PartTable.RESULTS);
+        }
+        List<long[]> all = new ArrayList<>();
+        record.scan(stretch, PartTable.RESULTS, filter(), all::add);
+        return all.subList(Math.min(skip, all.size()), all.size());
     }
 
     private Question.Filter filter() {
@@ -99,21 +132,18 @@ public record AccountRecord(RequestRecord record, int account) {
 
     /** Finds the sequences of a part's pending requests, in its results or later ones. */
     private final class Acceptances {
-        private final Part first;
         private final Map<Long, long[]> byRequest = new HashMap<>();
-        private @Nullable Iterator<Part> unread;
+        private final Iterator<Stretch> unread;
 
-        Acceptances(Part first) {
-            this.first = first;
+        Acceptances(Chain chain, int first) {
+            int generation = Generations.of(chain.stretches.get(first).start().id());
+            unread = chain.stretches.subList(first, chain.stretches.size()).stream()
+                    // After a restore, a request's number may be another's.
+                    .takeWhile(stretch -> Generations.of(stretch.start().id()) == generation)
+                    .iterator();
         }
 
         void complete(long[] request) {
-            unread = unread != null
-                    ? unread
-                    : record.list(first.start(), 0).stream()
-                            // After a restore, a request's number may be another's.
-                            .filter(part -> Generations.of(part.afterId()) == Generations.of(first.afterId()))
-                            .iterator();
             while (!byRequest.containsKey(RequestTable.REQUEST.of(request)) && unread.hasNext()) {
                 record.scan(unread.next(), PartTable.RESULTS, filter(), row -> {
                     if (Results.kindOf(row) == OrderEvent.Kind.ACCEPTED) {

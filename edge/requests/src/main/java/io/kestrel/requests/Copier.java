@@ -15,30 +15,39 @@ record Copier(Shelf shelf, RequestSource from) {
     void copySealed(Part part) throws IOException {
         if (!part.sealed()) {
             Path spool = copySpool(part);
-            shelf.seal(spool, part.lastId());
-            Files.delete(spool);
+            try {
+                shelf.seal(spool, part.lastId());
+            } finally {
+                Files.deleteIfExists(spool);
+            }
             return;
         }
-        try {
-            for (PartTable table : PartTable.values()) {
-                shelf.check(copy(part, table, shelf.draft(table.name())), part);
-            }
+        try (Drafts drafts = shelf.drafts(part)) {
+            shelf.check(copy(part, PartTable.RESULTS, drafts.results()), part);
+            shelf.install(shelf.check(copy(part, PartTable.REQUESTS, drafts.requests()), part), drafts);
         } catch (DamagedException e) {
+            // The other copy then knows, and stops offering it.
+            from.ask(new Question.IsSound(part));
             throw unsound(part, e);
         }
-        shelf.install(part);
     }
 
     /** Returns the draft, which may go on beyond the part. */
     Path copySpool(Part part) throws IOException {
-        Path draft = copy(part, PartTable.REQUESTS, shelf.draft("spool"));
-        try (Spool spool = Spool.open(draft, shelf.cluster)) {
-            if (!spool.part().contains(part)) {
+        Path draft = Drafts.in(shelf.folder);
+        boolean sound = false;
+        try (Spool spool = Spool.open(copy(part, PartTable.REQUESTS, draft), shelf.cluster)) {
+            sound = spool.part().contains(part);
+            if (!sound) {
                 throw new DamagedException(draft);
             }
             return draft;
         } catch (DamagedException e) {
             throw unsound(part, e);
+        } finally {
+            if (!sound) {
+                Files.deleteIfExists(draft);
+            }
         }
     }
 

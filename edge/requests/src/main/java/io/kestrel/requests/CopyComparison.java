@@ -9,16 +9,16 @@ import java.util.Map;
 
 /** Has copies of one group's record read all their sealed parts, and compares the stream's checksum at the end of each. */
 public final class CopyComparison {
-    private record Seen(String holder, Position last) {}
+    private record Seen(String holder, Summary summary) {}
 
     private final Map<Point, Seen> ends = new HashMap<>();
     private final List<String> faults = new ArrayList<>();
 
     /** Returns how many parts it has. */
     public int add(String holder, RequestSource copy) {
-        List<Part> parts = RequestRecord.partsOf(copy, Point.START, 0).stream()
-                .filter(Part::sealed)
-                .toList();
+        List<Part> all = RequestRecord.partsOf(copy, Point.START, 0);
+        long lastLife = all.stream().mapToLong(Part::life).max().orElse(0);
+        List<Part> parts = all.stream().filter(Part::sealed).toList();
         for (Part part : parts) {
             String ids = "IDs " + (part.afterId() + 1) + " to " + part.lastId();
             if (!Question.Verdict.CODEC
@@ -27,9 +27,12 @@ public final class CopyComparison {
                 faults.add(holder + " has a damaged file for " + ids + ", and now copies it again if it can");
                 continue;
             }
-            Summary summary = Summary.CODEC.decode(copy.ask(new Question.Describe(part)));
-            Seen other = ends.putIfAbsent(summary.part().end(), new Seen(holder, summary.last()));
-            if (other != null && !other.last.equals(summary.last())) {
+            Summary summary = RequestRecord.describe(copy, part);
+            Seen other = ends.putIfAbsent(summary.part().end(), new Seen(holder, summary));
+            // The two branches of a life that ended in a forced admission may happen to end alike.
+            if (other != null
+                    && !other.summary.last().equals(summary.last())
+                    && (part.life() == lastLife || other.summary.ledMs(part.lastId()) == summary.ledMs(part.lastId()))) {
                 faults.add(other.holder + " and " + holder + " differ in " + ids);
             }
         }

@@ -1,5 +1,6 @@
 package io.kestrel.requests;
 
+import org.jspecify.annotations.Nullable;
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Recorded.Point;
 import java.io.IOException;
@@ -36,7 +37,7 @@ public final class Curator {
     private final Shelf shelf;
     private final long retentionMs;
     private final LongSupplier clockMs;
-    private Point checked = Point.START;
+    private @Nullable Part checked;
     private long restNs;
     private int comparedJumps;
     private volatile int mendedJumps;
@@ -60,18 +61,19 @@ public final class Curator {
         long startNs = System.nanoTime();
         do {
             checkNext();
-        } while (!checked.equals(Point.START) && System.nanoTime() - startNs < CHECK_NS);
+        } while (checked != null && System.nanoTime() - startNs < CHECK_NS);
         // Neither this host's clock nor the group's can have anything deleted by itself.
-        long newestMs = Optional.ofNullable(shelf.sealedParts().lastEntry())
-                .map(last -> last.getValue().lastMs())
-                .orElse(0L);
+        long newestMs = shelf.sealedParts().descendingSet().stream()
+                .filter(Part::isDated)
+                .mapToLong(Part::lastMs)
+                .findFirst()
+                .orElse(0);
         long keptFromMs = Math.max(0, Math.min(clockMs.getAsLong(), newestMs) - retentionMs);
-        // The last part before that time stays, as the proof that nothing is missing after it.
-        List<Part> old = shelf.sealedParts().values().stream()
-                .takeWhile(part -> part.lastMs() < keptFromMs)
-                .toList();
-        for (int at = 0; at < old.size() - 1; at++) {
-            shelf.delete(old.get(at));
+        Point kept = keptFrom(shelf.source(), shelf.sealedParts().stream(), keptFromMs);
+        for (Part old : shelf.sealedParts().stream()
+                .takeWhile(part -> !kept.isBefore(part.end()))
+                .toList()) {
+            shelf.delete(old);
         }
         if (jumps != comparedJumps) {
             comparedJumps = jumps;
@@ -79,7 +81,7 @@ public final class Curator {
         }
         boolean more = false;
         for (int peer = 0; peer < peers.size(); peer++) {
-            more |= copySome(peer, peers.get(peer), durable, keptFromMs);
+            more |= copySome(peer, peers.get(peer), kept, durable, keptFromMs);
         }
         mendedJumps = more || !compared.isEmpty() ? mendedJumps : jumps;
         var findings = new Findings(
@@ -107,25 +109,44 @@ public final class Curator {
     }
 
     private void checkNext() throws IOException {
-        Map.Entry<Point, Part> next = shelf.sealedParts().higherEntry(checked);
-        checked = next == null ? Point.START : next.getKey();
-        if (next != null) {
-            shelf.checkSealed(next.getValue());
+        checked = checked == null
+                ? shelf.sealedParts().stream().findFirst().orElse(null)
+                : shelf.sealedParts().higher(checked);
+        if (checked != null) {
+            shelf.checkSealed(checked);
+        }
+    }
+
+    /** Nothing goes while a part cannot say which censuses it has. */
+    private static Point keptFrom(RequestSource copy, Stream<Part> parts, long keptFromMs) {
+        try {
+            return Retention.start(parts, keptFromMs, part -> RequestRecord.describe(copy, part));
+        } catch (KestrelException damaged) {
+            return Point.START;
         }
     }
 
     /** Returns whether it has copied any. */
-    private boolean copySome(int number, RequestSource peer, Point durable, long keptFromMs) throws IOException {
+    private boolean copySome(int number, RequestSource peer, Point kept, Point durable, long keptFromMs)
+            throws IOException {
         int copied = 0;
         try {
-            Point after = Objects.requireNonNullElse(compared.remove(number), Point.START);
-            Question.Parts page = Question.Parts.CODEC.decode(peer.ask(new Question.ListParts(after, keptFromMs)));
+            Point after = compared.remove(number);
+            if (after == null) {
+                // An emptied shelf has no census of its own to start from, and the peer may keep far more.
+                after = kept.equals(Point.START) && keptFromMs > 0
+                        ? keptFrom(peer, RequestRecord.pagesOf(peer, Point.START, 0), keptFromMs)
+                        : kept;
+            }
+            Question.Parts page = Question.Parts.CODEC.decode(peer.ask(new Question.ListParts(after, 0)));
             for (Part part : page.parts()) {
-                if (copied == COPIES_A_STEP) {
+                if (copied >= COPIES_A_STEP && after.isBefore(part.end())) {
                     return true;
                 }
-                compared.put(number, part.end());
-                if (!durable.isBefore(part.end()) && shelf.containing(part).isEmpty() && shelf.lacks(part)) {
+                after = part.end();
+                compared.put(number, after);
+                // A spool will come sealed, so until then it only fills holes.
+                if (!durable.isBefore(part.end()) && !(part.sealed() ? shelf.holds(part, peer) : shelf.covers(part))) {
                     new Copier(shelf, peer).copySealed(part);
                     copied++;
                 }
@@ -159,7 +180,8 @@ public final class Curator {
 
     String shortage(long freeBytes) {
         long sinceMs = clockMs.getAsLong() - DAY_MS;
-        long dailyBytes = shelf.sealedParts().descendingMap().values().stream()
+        long dailyBytes = shelf.sealedParts().descendingSet().stream()
+                .filter(Part::isDated)
                 .takeWhile(part -> part.lastMs() > sinceMs)
                 .flatMap(part -> Stream.of(PartTable.values()).map(table -> part.fileIn(shelf.folder, table)))
                 .mapToLong(file -> file.toFile().length())

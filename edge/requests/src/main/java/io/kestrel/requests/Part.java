@@ -51,6 +51,15 @@ public record Part(long life, long afterId, long lastId, boolean sealed, long fi
         return life == other.life && afterId <= other.afterId && other.lastId <= lastId;
     }
 
+    boolean overlaps(Part other) {
+        return life == other.life && afterId < other.lastId && other.afterId < lastId;
+    }
+
+    /** One that begins at a trim point may have no message with a time. It is filed under 1970, and its times say nothing. */
+    boolean isDated() {
+        return lastMs > 0;
+    }
+
     /** A spool has both tables. */
     Path fileIn(Path shelf, PartTable table) {
         return sealed

@@ -1,5 +1,6 @@
 package io.kestrel.requests;
 
+import java.util.function.IntPredicate;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OrderEvent;
@@ -28,6 +29,12 @@ public final class PastBook {
 
         /** It has had a later result, which a census with a slow clock would include. */
         boolean isFinal;
+
+        /** It was sent by the time, and no receipt has been seen. */
+        boolean isPending;
+
+        /** Its receipt may be in a part that does not name it. */
+        boolean isUnsure;
     }
 
     private final Instrument instrument;
@@ -43,30 +50,92 @@ public final class PastBook {
      * Reads from the last census before the time, until nothing earlier can follow.
      *
      * @param drain called if the record ends first. It returns once the record has all that matching has done, or else throws
+     * @param lostNothing whether the restore that began a generation is proved to have lost nothing
      */
-    public void add(RequestRecord record, Runnable drain) {
-        List<Part> all = record.list(Point.START, 0);
-        Optional<Point> census = censusIn(record, all);
+    public void add(RequestRecord record, Runnable drain, IntPredicate lostNothing) {
+        Chain chain = record.chain(Point.START, 0);
+        Optional<Point> census = censusIn(chain);
         if (census.isEmpty()) {
-            requireNoOrders(record, all);
+            requireNoOrders(chain);
             return;
         }
         Point start = census.get();
-        List<Part> parts = needed(record, start, all);
-        if (parts.isEmpty()) {
+        int end = endOfNeeded(chain, start);
+        if (end < 0) {
             drain.run();
-            parts = record.list(start, 0);
+            chain = record.chain(Point.START, 0);
+            end = endOfNeeded(chain, start);
         }
-        new Forks(record).requireNone(all, timeMs, timeMs);
-        new Forks(record).requireNone(parts, 0, Long.MAX_VALUE);
+        List<Stretch> all = chain.stretches;
+        int first = (int)
+                all.stream().takeWhile(stretch -> !start.isBefore(stretch.end())).count();
+        if (first == all.size() || start.isBefore(all.get(first).start())) {
+            throw new NotRecordedException("the record of requests lacks the census that the book at "
+                    + Instant.ofEpochMilli(timeMs) + " is rebuilt from" + record.unlessSilent());
+        }
+        int last = end < 0 ? all.size() : end;
+        requireWhole(chain, first, last);
+        requireNothingLost(chain, first, lostNothing);
         var filter = new Question.Filter(0, instrument.id());
-        Point end = start;
-        for (Part part : parts) {
-            record.requireAdjacent(end, part, 0);
-            record.scan(part, PartTable.REQUESTS, filter, this::onRequest);
-            record.scan(part, PartTable.RESULTS, filter, this::onEvent);
-            end = part.end();
+        for (int at = first; at < all.size() && at <= last && !isRestoredSince(start, all.get(at)); at++) {
+            Stretch stretch = all.get(at);
+            if (at > first && chain.summary(stretch.first()).cut().isEmpty()) {
+                doubtPending();
+            }
+            record.scan(stretch, PartTable.REQUESTS, filter, this::onRequest);
+            if (stretch.overlaps()) {
+                doubtPending();
+            }
+            record.scan(stretch, PartTable.RESULTS, filter, this::onEvent);
         }
+        if (orders.values().stream().anyMatch(order -> order.isUnsure && order.isPending && order.open > 0)) {
+            throw new NotRecordedException("the record of requests does not say whether an order had reached its book at "
+                    + Instant.ofEpochMilli(timeMs));
+        }
+    }
+
+    /** From the start of one stretch through that of another, and around the time itself. */
+    private void requireWhole(Chain chain, int first, int last) {
+        for (Chain.Hole hole : chain.holes()) {
+            if (hole.next() > first && (hole.next() <= last || hole.firstMs() <= timeMs)) {
+                throw hole.refusal();
+            }
+        }
+        for (Stretch stretch : chain.stretches.subList(0, Math.min(last + 1, chain.stretches.size()))) {
+            if (stretch.life() >= chain.stretches.get(first).life() && chain.isForked(stretch)) {
+                throw new NotRecordedException("the record of requests has two courses of events from some time after "
+                        + Instant.ofEpochMilli(stretch.firstMs()) + " until a forced admission");
+            }
+        }
+    }
+
+    /** What a life did after its last recorded row may have been lost with it. */
+    private void requireNothingLost(Chain chain, int first, IntPredicate lostNothing) {
+        List<Stretch> all = chain.stretches;
+        int next = first;
+        while (next < all.size() && all.get(next).life() == all.get(first).life()) {
+            next++;
+        }
+        if (next == all.size()) {
+            return;
+        }
+        long recordedMs =
+                chain.lastDated(next - 1).map(last -> last.part().lastMs()).orElse(0L);
+        if (timeMs >= recordedMs
+                && !(isRestoredSince(all.get(first).start(), all.get(next))
+                        && lostNothing.test(Generations.of(all.get(next).start().id())))) {
+            throw new NotRecordedException("a restore or forced admission may have lost what came after "
+                    + Instant.ofEpochMilli(recordedMs) + ", before any ledger had recorded it");
+        }
+    }
+
+    /** Only after a cut does a receipt name the requests of earlier parts. */
+    private void doubtPending() {
+        orders.values().forEach(order -> order.isUnsure |= order.isPending);
+    }
+
+    private static boolean isRestoredSince(Point start, Stretch stretch) {
+        return Generations.of(stretch.start().id()) > Generations.of(start.id());
     }
 
     /** The lots at each price, best first. */
@@ -79,15 +148,17 @@ public final class PastBook {
     }
 
     /** Where the last census begins that holds at the time, in the life that the group was then in. */
-    private Optional<Point> censusIn(RequestRecord record, List<Part> all) {
+    private Optional<Point> censusIn(Chain chain) {
+        List<Part> all =
+                chain.stretches.stream().flatMap(stretch -> stretch.parts().stream()).toList();
         long life = 0;
         for (int at = all.size() - 1; at >= 0 && all.get(at).life() >= life; at--) {
-            Summary summary = all.get(at).firstMs() > timeMs ? null : record.describe(all.get(at));
+            Summary summary = all.get(at).firstMs() > timeMs ? null : chain.summary(all.get(at));
             if (summary != null && summary.startMs() <= timeMs) {
-                life = summary.part().life();
+                life = summary.part().isDated() ? summary.part().life() : life;
                 for (Recorded.Counted census : summary.censuses()) {
                     if (census.matchingGroup() == instrument.matchingGroup() && census.timeMs() <= timeMs) {
-                        return Optional.of(new Point(life, census.afterId()));
+                        return Optional.of(new Point(summary.part().life(), census.afterId()));
                     }
                 }
             }
@@ -96,40 +167,32 @@ public final class PastBook {
     }
 
     /** A group that was founded after the time had none. */
-    private void requireNoOrders(RequestRecord record, List<Part> all) {
-        Summary first = all.isEmpty() ? null : record.describe(all.get(0));
+    private void requireNoOrders(Chain chain) {
+        Summary first =
+                chain.stretches.isEmpty() ? null : chain.summary(chain.stretches.get(0).first());
         if (first == null || first.startMs() <= timeMs || !first.isFounding()) {
             throw new NotRecordedException(
                     "the record of requests does not say which orders were open at " + Instant.ofEpochMilli(timeMs)
-                            + (first == null ? "" : "; it starts at " + Instant.ofEpochMilli(first.startMs())));
+                            + (first == null || !first.part().isDated()
+                                    ? ""
+                                    : "; it starts at " + Instant.ofEpochMilli(first.startMs())));
         }
     }
 
-    /** Empty unless the record shows that it has all up to the time. */
-    private List<Part> needed(RequestRecord record, Point start, List<Part> all) {
-        List<Part> parts = new ArrayList<>();
-        for (Part part : all) {
-            if (start.isBefore(part.end())) {
-                if (Generations.of(part.afterId()) > Generations.of(start.id())) {
-                    // Only the check for a gap is of use here: the part's rows are all later.
-                    record.requireAdjacent(
-                            parts.isEmpty()
-                                    ? start
-                                    : parts.get(parts.size() - 1).end(),
-                            part,
-                            0);
-                    return parts;
-                }
-                parts.add(part);
-                if (part.lastMs() > timeMs
-                        && record.describe(part).reached().stream()
-                                .anyMatch(reached -> reached.matchingGroup() == instrument.matchingGroup()
-                                        && reached.timeMs() > timeMs)) {
-                    return parts;
-                }
+    /** The place of the stretch that shows that nothing up to the time can follow, or -1. */
+    private int endOfNeeded(Chain chain, Point start) {
+        for (int at = 0; at < chain.stretches.size(); at++) {
+            Stretch stretch = chain.stretches.get(at);
+            if (start.isBefore(stretch.end())
+                    && (isRestoredSince(start, stretch)
+                            || (stretch.lastMs() > timeMs
+                                    && chain.summary(stretch.last()).reached().stream()
+                                            .anyMatch(reached -> reached.matchingGroup() == instrument.matchingGroup()
+                                                    && reached.timeMs() > timeMs)))) {
+                return at;
             }
         }
-        return List.of();
+        return -1;
     }
 
     private void onRequest(long[] row) {
@@ -142,6 +205,7 @@ public final class PastBook {
             order.open = RequestTable.QUANTITY.of(row);
             order.waits = RequestTable.STOP_PRICE.isIn(row);
             order.arrived = arrived;
+            order.isPending = !arrived && RequestTable.TIME.of(row) <= timeMs;
             orders.put(new Name(RequestTable.ACCOUNT.of(row), RequestTable.REQUEST.of(row)), order);
         } else if (RequestTable.SIDE.isIn(row) && RequestTable.SEQUENCE.isIn(row)) {
             // A census may find it on its way.
@@ -152,10 +216,10 @@ public final class PastBook {
     }
 
     private void onEvent(long[] row) {
-
         var name = new Name(Results.ACCOUNT.of(row), Results.REQUEST.of(row));
         Order order = orders.computeIfAbsent(name, unseen -> new Order());
         OrderEvent.Kind kind = Results.kindOf(row);
+        order.isPending &= kind != OrderEvent.Kind.ACCEPTED;
         if (Results.TIME.of(row) > timeMs) {
             order.isFinal |= Results.RESULT_ID.isIn(row);
         } else if (kind == OrderEvent.Kind.TRIGGERED) {

@@ -43,13 +43,14 @@ public sealed interface Question {
         static final Codec<Verdict> CODEC = Codec.of(Verdict.class);
     }
 
-    /** Zero stands for any. */
+    /** Zero stands for any. Every instrument gets the rows that have none, since a stop's trigger lacks it if the stop had already closed. */
     record Filter(int account, int instrument) {
         static final Filter ALL = new Filter(0, 0);
         static final Filter NONE = new Filter(-1, 0);
 
         boolean takes(long itsAccount, long itsInstrument) {
-            return (account == 0 || account == itsAccount) && (instrument == 0 || instrument == itsInstrument);
+            return (account == 0 || account == itsAccount)
+                    && (instrument == 0 || instrument == itsInstrument || itsInstrument == 0);
         }
     }
 

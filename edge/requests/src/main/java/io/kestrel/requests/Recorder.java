@@ -1,5 +1,6 @@
 package io.kestrel.requests;
 
+import java.util.Optional;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.platform.real.disk.PrivateFiles;
@@ -118,15 +119,44 @@ public final class Recorder implements Closeable {
         }
     }
 
-    /** Takes all that another copy has and this one lacks. */
-    public void copyFrom(RequestSource other) throws IOException {
+    /** Takes all that another copy has and this one lacks. If some part cannot be had, it takes the others and then throws. */
+    void copyFrom(RequestSource other) throws IOException {
         load();
+        KestrelException failure = null;
         for (Part part : RequestRecord.partsOf(other, Point.START, 0)) {
-            if (end().isBefore(part.end())) {
-                goOnFrom(other, part);
-            } else if (shelf.containing(part).isEmpty() && shelf.lacks(part)) {
-                new Copier(shelf, other).copySealed(part);
+            try {
+                copy(other, part);
+            } catch (KestrelException e) {
+                // A spool's file is gone once it is sealed. This also throws if the other has gone away.
+                List<Part> now = RequestRecord.partsOf(other, part.start(), 0);
+                Optional<Part> sealed = now.stream()
+                        .filter(later -> !part.sealed() && later.sealed() && later.contains(part))
+                        .findFirst();
+                if (sealed.isPresent()) {
+                    copy(other, sealed.get());
+                } else {
+                    failure = e;
+                }
             }
+        }
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    /** Reads every sealed part, so that a damaged one is not taken for a copy. */
+    void forgetDamaged() throws IOException {
+        load();
+        for (Part part : shelf.sealedParts()) {
+            shelf.checkSealed(part);
+        }
+    }
+
+    private void copy(RequestSource other, Part part) throws IOException {
+        if (end().isBefore(part.end())) {
+            goOnFrom(other, part);
+        } else if (!shelf.holds(part, other)) {
+            new Copier(shelf, other).copySealed(part);
         }
     }
 
@@ -198,7 +228,7 @@ public final class Recorder implements Closeable {
         Shelf.sync(PrivateFiles.folder(shelf.folder).resolve(".."));
         shelf.deleteDrafts();
         List<Path> spools = shelf.list();
-        for (Part newest : shelf.sealedParts().descendingMap().values()) {
+        for (Part newest : shelf.sealedParts().descendingSet()) {
             try {
                 moveTo(newest.life(), shelf.describe(newest).last());
                 break;
@@ -229,7 +259,7 @@ public final class Recorder implements Closeable {
                 return;
             }
             found.close();
-            if (counts && shelf.lacks(found.part())) {
+            if (counts) {
                 shelf.seal(file, found.last().id());
             }
             Files.delete(file);
@@ -251,7 +281,7 @@ public final class Recorder implements Closeable {
             return Generations.of(state.start().id())
                             == Generations.of(state.trimmed().id())
                     && state.trimmed().id() > last.id()
-                    && rejoin(state, peers);
+                    && rejoin(group, state, peers);
         }
         if (block.after().equals(last)) {
             append(block);
@@ -267,11 +297,11 @@ public final class Recorder implements Closeable {
         if (state.life() <= life && (differs || state.lastId() < last.id())) {
             throw new IOException("the stream is not the one that " + shelf.folder + " has through ID " + last.id());
         }
-        return state.life() > life && (differs || state.start().id() < last.id()) && rejoin(state, peers);
+        return state.life() > life && (differs || state.start().id() < last.id()) && rejoin(group, state, peers);
     }
 
     /** The stream does not go on from here. What no copy has either is passed over, or the venue would stop for it. */
-    private boolean rejoin(OmsReply.RequestRecord state, List<RequestSource> peers) throws IOException {
+    private boolean rejoin(Upstream group, OmsReply.RequestRecord state, List<RequestSource> peers) throws IOException {
         boolean anew =
                 state.life() > life && state.start().id() >= state.trimmed().id();
         Position next = anew ? state.start() : state.trimmed();
@@ -298,7 +328,12 @@ public final class Recorder implements Closeable {
             throw new Stranded("it waits for a ledger that has ID " + (last.id() + 1) + ": " + silence.getMessage());
         }
         seal();
-        moveTo(state.life(), next);
+        if (anew) {
+            SurvivorsLog.Place shared = new SurvivorsLog(group, state).lastShared(shelf);
+            moveTo(shared.life(), shared.position());
+        } else {
+            moveTo(state.life(), next);
+        }
         shelf.onJump();
         return true;
     }
@@ -312,7 +347,7 @@ public final class Recorder implements Closeable {
             moveTo(part.life(), shelf.describe(part).last());
         } else {
             Path draft = copier.copySpool(part);
-            if (spool != null && spool.part().start().equals(part.start())) {
+            if (spool != null && spool.isPrefixOf(draft)) {
                 closeSpool();
             }
             seal();

@@ -1,5 +1,9 @@
 package io.kestrel.requests;
 
+import io.kestrel.protocol.Epoch;
+import java.util.OptionalLong;
+import java.util.HashMap;
+import java.util.Map;
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Recorded.Point;
 import java.time.Duration;
@@ -24,16 +28,20 @@ public final class RequestRecord {
     public enum Start {
         /** Only where its group did. */
         FOUNDING,
-        /** Or at the upgrade that began it. */
-        UPGRADE,
-        /** Or wherever the retention has left it, if every copy answers. */
+        /** Or wherever the upgrade that began it or the retention has left it, if every copy answers. */
         ANYWHERE
     }
 
     /** The one that last answered comes first. */
     private final List<RequestSource> copies;
 
+    /** The first copy to have listed each spool. Another copy's spool of that name may be of another branch. */
+    private final Map<Part, RequestSource> holders = new HashMap<>();
+
     private String silence = "";
+
+    /** The record lacks something unless it reaches this. */
+    private Point awaited = Point.START;
 
     public RequestRecord(List<RequestSource> copies) {
         this.copies = new ArrayList<>(copies);
@@ -51,6 +59,7 @@ public final class RequestRecord {
                                 .findFirst()
                                 .orElseThrow(() -> new KestrelException("the ledgers are behind: none has recorded ID "
                                         + end.id() + " of the requests")));
+                expect(end);
                 return;
             } catch (KestrelException e) {
                 if (System.nanoTime() - startNs > patience.toNanos()) {
@@ -59,6 +68,11 @@ public final class RequestRecord {
                 LockSupport.parkNanos(POLL_NS);
             }
         }
+    }
+
+    /** From now on, it is a gap if the copies that answer stop short of a point. */
+    void expect(Point end) {
+        awaited = end;
     }
 
     /** Waits until every part that ends before a point is sealed, for as long as that gets on. */
@@ -79,42 +93,48 @@ public final class RequestRecord {
     }
 
     /**
-     * The parts after a point that may have rows between two times.
+     * The record after a point, proved to have every row of a table between two times.
      *
-     *
-     * @throws NotRecordedException if one is missing
+     * @throws NotRecordedException if it may lack one
      */
-    public List<Part> parts(Point after, long fromMs, long toMs, Start start) {
-        List<Part> all = list(after, fromMs);
+    Chain whole(Point after, PartTable table, long fromMs, long toMs, Start start) {
+        for (long listedFromMs = fromMs; ; listedFromMs = 0) {
+            Chain chain = chain(after, listedFromMs);
+            if (listedFromMs != 0 && chain.stretches.stream().map(Stretch::life).distinct().count() > 1) {
+                // A life may go on from a point long before the last one's end.
+                continue;
+            }
+            Optional<Chain.Hole> hole = chain.holes().stream()
+                    .filter(one -> one.lastMs() >= fromMs
+                            && (table == PartTable.REQUESTS ? one.firstMs() : one.firstResultMs()) <= toMs)
+                    .filter(one -> !(start == Start.ANYWHERE && hasHeardAll() && isBeforeAll(one, chain)))
+                    .findFirst();
+            if (hole.isEmpty()) {
+                if (start == Start.FOUNDING && after.equals(Point.START) && isStart(chain) && startMs(chain) > fromMs) {
+                    throw new NotRecordedException(
+                            "the record of requests starts at " + Instant.ofEpochMilli(startMs(chain)));
+                }
+                return chain;
+            } else if (listedFromMs == 0) {
+                throw hole.get().refusal();
+            }
+            // The parts that were not listed may fill it.
+        }
+    }
 
-        if (!all.isEmpty()
-                && !(start == Start.ANYWHERE && silence.isEmpty())
-                && all.get(0).lastMs() >= fromMs) {
-            requireAdjacent(after, all.get(0), fromMs);
-            if (start == Start.FOUNDING && after.equals(Point.START) && startMs() > fromMs) {
-                throw new NotRecordedException("the record of requests starts at " + Instant.ofEpochMilli(startMs()));
-            }
-        }
-        for (int at = 1; at < all.size(); at++) {
-            if (all.get(at - 1).lastMs() <= toMs || !all.get(at - 1).sealed()) {
-                requireAdjacent(all.get(at - 1).end(), all.get(at), fromMs);
-            }
-        }
-        new Forks(this).requireNone(all, fromMs, toMs);
-        return all.stream()
-                .filter(part -> part.firstMs() <= toMs && part.lastMs() >= fromMs)
-                .toList();
+    private static boolean isBeforeAll(Chain.Hole hole, Chain chain) {
+        return hole.next() == 0 && !chain.stretches.isEmpty();
+    }
+
+    private static boolean isStart(Chain chain) {
+        return chain.holesBefore(0).findAny().isEmpty();
     }
 
     /** All that it lacks from a time on, apart from what came before the upgrade that began it. */
     public List<RecordGap> gaps(long fromMs) {
-        List<Part> all = list(Point.START, fromMs);
-        Stream<RecordGap> missingIds = IntStream.range(0, all.size())
-                .filter(at -> at > 0 || all.get(0).lastMs() >= fromMs)
-                .mapToObj(
-                        at -> gapBetween(at == 0 ? Point.START : all.get(at - 1).end(), all.get(at), fromMs))
-                .flatMap(Optional::stream);
-        return Stream.concat(missingIds, new Forks(this).among(all, fromMs, Long.MAX_VALUE))
+        return chain(Point.START, 0).holes().stream()
+                .filter(hole -> hole.lastMs() >= fromMs)
+                .map(Chain.Hole::gap)
                 .toList();
     }
 
@@ -138,22 +158,28 @@ public final class RequestRecord {
 
     /** When the group was restored or forcibly admitted, if that may have lost requests from between two times before any ledger had them. */
     public List<Long> lossesMs(long fromMs, long toMs) {
-        List<Part> all = list(Point.START, fromMs);
-        long ended = all.stream()
-                .takeWhile(part -> part.lastMs() <= toMs || !part.sealed())
-                .count();
-        return newLives(all.stream().limit(ended + 1).toList()).stream()
-                .map(Summary::startMs)
-                .filter(timeMs -> timeMs >= fromMs)
+        Chain chain = chain(Point.START, fromMs);
+        List<Stretch> all = chain.stretches;
+        return IntStream.range(1, all.size())
+                .takeWhile(at ->
+                        all.get(at - 1).lastMs() <= toMs || !all.get(at - 1).last().sealed())
+                .filter(at -> all.get(at).life() != all.get(at - 1).life())
+                .mapToObj(chain::latestBefore)
+                .filter(timeMs -> timeMs >= fromMs && timeMs != Long.MAX_VALUE)
                 .toList();
     }
 
-    /** Of those parts that follow one of another life. */
-    List<Summary> newLives(List<Part> parts) {
-        return IntStream.range(1, parts.size())
-                .filter(at -> parts.get(at).life() != parts.get(at - 1).life())
-                .mapToObj(at -> describe(parts.get(at)))
-                .toList();
+    /** No row from before a life is later. It is empty if the group had no request until then, and the record has none. */
+    public OptionalLong latestBefore(long life) {
+        if (life <= Epoch.FIRST_LIFE) {
+            return OptionalLong.empty();
+        }
+        Chain chain = chain(Point.START, 0);
+        int at = (int) chain.stretches.stream()
+                .takeWhile(stretch -> stretch.life() < life)
+                .count();
+        boolean first = at == 0 && !chain.stretches.isEmpty() && isStart(chain);
+        return first ? OptionalLong.empty() : OptionalLong.of(chain.latestBefore(at));
     }
 
     /** Whether every copy has answered so far. */
@@ -163,20 +189,33 @@ public final class RequestRecord {
 
     /** The time before which the record lacks requests that the group may have had. Zero if it has them all. */
     public long startMs() {
-        return list(Point.START, 0).stream()
-                .findFirst()
-                .map(this::describe)
-                .filter(first -> !first.isFounding())
-                .map(Summary::startMs)
-                .orElse(0L);
+        return Math.min(startMs(chain(Point.START, 0)), System.currentTimeMillis());
     }
 
-    /** All that any copy has, without overlaps. */
-    List<Part> list(Point after, long fromMs) {
+    private static long startMs(Chain chain) {
+        return chain.stretches.isEmpty()
+                        || chain.summary(chain.stretches.get(0).first()).isFounding()
+                ? 0
+                : chain.latestBefore(0);
+    }
+
+    Chain chain(Point after, long fromMs) {
+        return new Chain(this, after, awaited, list(after, fromMs));
+    }
+
+    /** What to add to the words for a gap. */
+    String unlessSilent() {
+        return silence.isEmpty() ? "" : ", unless a ledger has it that does not answer: " + silence;
+    }
+
+    /** All that any copy has. */
+    private List<Part> list(Point after, long fromMs) {
         List<Part> all = new ArrayList<>();
         for (RequestSource copy : List.copyOf(copies)) {
             try {
-                all.addAll(partsOf(copy, after, fromMs));
+                List<Part> parts = partsOf(copy, after, fromMs);
+                parts.stream().filter(part -> !part.sealed()).forEach(part -> holders.putIfAbsent(part, copy));
+                all.addAll(parts);
             } catch (KestrelException e) {
                 silence = String.valueOf(e.getMessage());
                 if (copies.size() == 1) {
@@ -185,64 +224,67 @@ public final class RequestRecord {
                 copies.remove(copy);
             }
         }
-        all.sort(Comparator.comparing(Part::start)
-                .thenComparing(Part::lastId, Comparator.reverseOrder())
-                .thenComparing(Part::sealed, Comparator.reverseOrder()));
-        List<Part> chosen = new ArrayList<>();
-        for (Part part : all) {
-            if (chosen.isEmpty()
-                    || !part.start().isBefore(chosen.get(chosen.size() - 1).end())) {
-                chosen.add(part);
-            }
-        }
-        return chosen;
+        return all;
     }
 
     static List<Part> partsOf(RequestSource copy, Point after, long fromMs) {
-        List<Part> parts = new ArrayList<>();
-        for (var question = new Question.ListParts(after, fromMs); ; ) {
-            Question.Parts page = Question.Parts.CODEC.decode(copy.ask(question));
-            parts.addAll(page.parts());
-            if (!page.more()) {
-                return parts;
-            }
-            question = new Question.ListParts(parts.get(parts.size() - 1).end(), 0);
-        }
+        return pagesOf(copy, after, fromMs).toList();
     }
 
-    /** A gap that ends before {@code fromMs} does not matter. */
-    void requireAdjacent(Point end, Part next, long fromMs) {
-        gapBetween(end, next, fromMs).ifPresent(gap -> {
-            throw new NotRecordedException(gap.text());
-        });
+    /** It asks for a page only once that is needed. */
+    static Stream<Part> pagesOf(RequestSource copy, Point after, long fromMs) {
+        return Stream.iterate(
+                        page(copy, after, fromMs),
+                        page -> !page.parts().isEmpty(),
+                        page -> page.more()
+                                ? page(copy, page.parts().get(page.parts().size() - 1).end(), 0)
+                                : new Question.Parts(List.of(), false))
+                .flatMap(page -> page.parts().stream());
     }
 
-    private Optional<RecordGap> gapBetween(Point end, Part next, long fromMs) {
-        return Optional.of(next)
-                .filter(part -> end.isBefore(part.start()))
-                .map(this::describe)
-                .filter(summary -> !summary.follows(end) && summary.startMs() >= fromMs)
-                .map(summary -> new RecordGap(
-                        end,
-                        next.start(),
-                        "the record of requests lacks "
-                                + (end.life() == 0 ? "everything" : "what came after ID " + end.id() + " and")
-                                + " before " + Instant.ofEpochMilli(summary.startMs() + 1)
-                                + (silence.isEmpty()
-                                        ? ""
-                                        : ", unless a ledger has it that does not answer: " + silence)));
+    private static Question.Parts page(RequestSource copy, Point after, long fromMs) {
+        return Question.Parts.CODEC.decode(copy.ask(new Question.ListParts(after, fromMs)));
+    }
+
+    static Summary describe(RequestSource copy, Part part) {
+        return Summary.CODEC.decode(copy.ask(new Question.Describe(part)));
     }
 
     Summary describe(Part part) {
-        return ask(new Question.Describe(part), Summary.CODEC::decode);
+        return askAbout(part, new Question.Describe(part), Summary.CODEC::decode, Summary::part);
     }
 
     Question.Rows scan(Question.Scan scan) {
-        return ask(scan, Question.Rows.CODEC::decode);
+        return askAbout(scan.part(), scan, Question.Rows.CODEC::decode, Question.Rows::part);
+    }
+
+    /** Whether a part has no request and no result. */
+    boolean isEmpty(Part part) {
+        boolean[] empty = {
+            scan(new Question.Scan(part, PartTable.REQUESTS, Question.Filter.ALL, 0, 1)).count() == 0
+        };
+        if (empty[0]) {
+            scan(part, PartTable.RESULTS, Question.Filter.ALL, row -> empty[0] &= Results.isCensus(row));
+        }
+        return empty[0];
+    }
+
+    /** Visits a stretch's rows once each. */
+    void scan(Stretch stretch, PartTable table, Question.Filter filter, Consumer<long[]> visitor) {
+        if (!stretch.overlaps()) {
+            scan(stretch.first(), table, filter, visitor);
+            return;
+        }
+        var merged = new MergedRows(table);
+        for (Part part : stretch.parts()) {
+            merged.beginPart();
+            scan(part, table, filter, merged::add);
+        }
+        merged.rows().forEach(visitor);
     }
 
     /** Visits a part's rows once each, and then perhaps some that the part has gained since it was listed. */
-    void scan(Part listed, PartTable table, Question.Filter filter, Consumer<long[]> visitor) {
+    private void scan(Part listed, PartTable table, Question.Filter filter, Consumer<long[]> visitor) {
         // A spool that has been sealed between two pages has more rows. For one account they come last, and otherwise
         // anywhere.
         boolean mayShift = !listed.sealed() && filter.account() == 0;
@@ -264,6 +306,19 @@ public final class RequestRecord {
                 held.clear();
             }
         }
+    }
+
+    /** A ledger of 0.5.0 answers from any part that has the IDs, which may have rows of other stretches too. */
+    private <T> T askAbout(Part named, Question question, Function<DirectBuffer, T> decoder, Function<T, Part> read) {
+        Collections.rotate(copies, -Math.max(0, copies.indexOf(holders.get(named))));
+        return ask(question, bytes -> {
+            T answer = decoder.apply(bytes);
+            Part part = read.apply(answer);
+            if (!part.start().equals(named.start()) || (named.sealed() && part.lastId() != named.lastId())) {
+                throw new KestrelException("it no longer has that part of the record");
+            }
+            return answer;
+        });
     }
 
     private <T> T ask(Question question, Function<DirectBuffer, T> decoder) {

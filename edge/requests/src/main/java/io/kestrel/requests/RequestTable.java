@@ -3,6 +3,7 @@ package io.kestrel.requests;
 import static io.kestrel.requests.parquet.Column.Form.REPEATING;
 import static io.kestrel.requests.parquet.Column.Form.RISING;
 
+import java.util.ArrayList;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.EveryField;
 import io.kestrel.protocol.Outcome;
@@ -78,6 +79,27 @@ public final class RequestTable {
         row[EXPIRY_MS.index()] = request.expiryMs;
         row[DEADLINE_AFTER_MS.index()] =
                 request.deadlineMs == 0 ? DEADLINE_AFTER_MS.absent() : request.deadlineMs - timeMs;
+    }
+
+    /**
+     * Returns whether two parts' rows are of the same message, and if so leaves the fuller one in {@code known}. A part lacks the receipt
+     * if it ends before that, and the time if it starts in the middle of a batch.
+     */
+    static boolean merge(long[] known, long[] other) {
+        List<Column> lacking = new ArrayList<>();
+        if (OUTCOME.of(known) == PENDING || OUTCOME.of(other) == PENDING) {
+            lacking.addAll(List.of(OUTCOME, MATCHING_GROUP, SEQUENCE, MATCHED_AFTER_MS));
+        }
+        if (!TIME.isIn(known) || !TIME.isIn(other)) {
+            lacking.addAll(List.of(TIME, MATCHED_AFTER_MS, DEADLINE_AFTER_MS));
+        }
+        if (COLUMNS.stream().anyMatch(column -> column.of(known) != column.of(other) && !lacking.contains(column))) {
+            return false;
+        }
+        if (OUTCOME.of(known) == PENDING && SEQUENCE.isIn(other)) {
+            accept(known, MATCHING_GROUP.of(other), SEQUENCE.of(other), TIME.of(other) + MATCHED_AFTER_MS.of(other));
+        }
+        return true;
     }
 
     static void accept(long[] row, long matchingGroup, long sequence, long matchedMs) {

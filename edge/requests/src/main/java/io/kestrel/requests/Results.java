@@ -43,6 +43,10 @@ public final class Results {
         return KINDS[(int) KIND.of(row) - 1];
     }
 
+    static boolean isCensus(long[] row) {
+        return kindOf(row) == OrderEvent.Kind.OPEN || kindOf(row) == OrderEvent.Kind.WAITING;
+    }
+
     /** Whether it is an order's last. */
     static boolean closes(long[] row) {
         return RESULT_ID.isIn(row) && QUANTITY.isIn(row) && !OPEN.isIn(row);

@@ -2,6 +2,8 @@ package io.kestrel.requests;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.NavigableSet;
 import io.kestrel.client.KestrelException;
 import io.kestrel.platform.real.disk.PrivateFiles;
 import io.kestrel.protocol.Recorded.Point;
@@ -33,17 +35,22 @@ import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The folder with one copy of one group's record: sealed parts, which do not overlap, and after them spools. Any thread
- * may read it. Only its {@link Recorder} touches the spools.
+ * The folder with one copy of one group's record: sealed parts, and after them spools. A part makes way only for a sound one that
+ * {@link Summary#holds holds} it, so parts may overlap. Any thread may read it. Only its {@link Recorder} touches the spools.
  */
 public final class Shelf {
-    private static final String DRAFT = ".draft";
+    private static final Comparator<Part> BY_END = Comparator.comparing(Part::end)
+            .thenComparingLong(Part::afterId)
+            .thenComparingLong(Part::firstMs)
+            .thenComparingLong(Part::lastMs);
 
     final Path folder;
     final String cluster;
 
-    /** By their ends. */
-    private final NavigableMap<Point, Part> sealed = new ConcurrentSkipListMap<>();
+    private final NavigableSet<Part> sealed = new ConcurrentSkipListSet<>(BY_END);
+
+    /** The most IDs that a sealed part has had. It bounds the search for overlaps. */
+    private volatile long longest;
 
     /** By their starts. Read it first, so that a part that is being sealed is seen at least once. */
     private final NavigableMap<Point, Part> spooled = new TreeMap<>();
@@ -87,20 +94,25 @@ public final class Shelf {
         sealed.clear();
         spooledParts().forEach(this::removeSpooled);
         List<Path> spools = new ArrayList<>();
-        if (Files.exists(folder)) {
-            try (Stream<Path> files = Files.walk(folder, 2, FileVisitOption.FOLLOW_LINKS)) {
-                files.forEach(file -> {
-                    Part.ofFile(file).filter(this::lacks).ifPresent(this::put);
-                    if (Part.startOfSpool(file).isPresent()) {
-                        spools.add(file);
-                    }
-                });
-            } catch (UncheckedIOException e) {
-                throw new IOException(e.getMessage(), e);
+        for (Path file : files()) {
+            Part.ofFile(file).ifPresent(this::put);
+            if (Part.startOfSpool(file).isPresent()) {
+                spools.add(file);
             }
         }
         spools.sort(Comparator.comparing(file -> Part.startOfSpool(file).orElseThrow()));
         return spools;
+    }
+
+    private List<Path> files() throws IOException {
+        if (!Files.exists(folder)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.walk(folder, 2, FileVisitOption.FOLLOW_LINKS)) {
+            return files.toList();
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     boolean isLoaded() {
@@ -137,36 +149,79 @@ public final class Shelf {
         }
     }
 
-    NavigableMap<Point, Part> sealedParts() {
-        return Collections.unmodifiableNavigableMap(sealed);
+    /** In the order of their ends. */
+    NavigableSet<Part> sealedParts() {
+        return Collections.unmodifiableNavigableSet(sealed);
     }
 
-    /** It starts one part before the first that reaches {@code fromMs}, which shows that nothing is missing there. */
+    /** It starts at the last dated part before the first that reaches {@code fromMs}, so that a reader sees how those two join. */
     Stream<Part> after(Point point, long fromMs) {
         if (!loaded) {
             throw new KestrelException("it has yet to read " + folder);
         }
         List<Part> open = spooledParts();
-        NavigableMap<Point, Part> later = sealed.tailMap(point, false);
-        Optional<Part> before = later.values().stream()
+        NavigableSet<Part> later = endingAfter(point);
+        Optional<Part> before = later.stream()
                 .takeWhile(part -> part.lastMs() < fromMs)
+                .filter(Part::isDated)
                 .reduce((first, second) -> second);
         return Stream.concat(
-                before.map(part -> later.tailMap(part.end(), true)).orElse(later).values().stream(),
+                before.map(part -> later.tailSet(part, true)).orElse(later).stream(),
                 open.stream().filter(part -> point.isBefore(part.end())));
     }
 
-    Optional<Part> containing(Part wanted) {
-        List<Part> open = spooledParts();
-        return Stream.concat(
-                        Stream.ofNullable(sealed.ceilingEntry(wanted.end())).map(Map.Entry::getValue), open.stream())
-                .filter(part -> part.contains(wanted))
+    /** The part of that name, or one that starts with its messages: a spool that has grown or been sealed, or that is yet to be. */
+    Optional<Part> find(Part named) {
+        if (sealed.contains(named) && named.sealed()) {
+            return Optional.of(named);
+        }
+        return Stream.concat(spooledParts().stream(), overlapping(named).stream().filter(own -> !named.sealed()))
+                .filter(own -> own.start().equals(named.start()) && own.contains(named))
                 .findFirst();
     }
 
-    /** Whether a part has more than the sealed ones here, and can replace all that it overlaps. */
-    boolean lacks(Part other) {
-        return overlapping(other).stream().allMatch(own -> other.contains(own) && !own.contains(other));
+    /** Whether it has some message under each ID of a part. */
+    boolean covers(Part other) {
+        long reachedId = other.afterId();
+        for (Part own : sharingIdsWith(other)) {
+            reachedId = own.afterId() <= reachedId ? Math.max(reachedId, own.lastId()) : reachedId;
+        }
+        return reachedId >= other.lastId();
+    }
+
+    /** Whether it is proved to have every message of another copy's part. */
+    boolean holds(Part other, RequestSource from) throws IOException {
+        if (other.sealed() && sealed.contains(other)) {
+            return true;
+        }
+        for (Part own : sharingIdsWith(other)) {
+            if (own.contains(other)
+                    && describeIfSound(own)
+                            .filter(summary -> summary.holds(RequestRecord.describe(from, other)))
+                            .isPresent()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Spools too, in the order of their starts. */
+    private List<Part> sharingIdsWith(Part other) {
+        return Stream.concat(spooledParts().stream().filter(other::overlaps), overlapping(other).stream())
+                .sorted(Comparator.comparing(Part::start))
+                .toList();
+    }
+
+    /** Empty too if it is a spool that has been sealed meanwhile. */
+    Optional<Summary> describeIfSound(Part part) throws IOException {
+        try {
+            return Optional.of(describe(part));
+        } catch (DamagedException | NoSuchFileException e) {
+            if (part.sealed()) {
+                onDamage(part);
+            }
+            return Optional.empty();
+        }
     }
 
     Summary describe(Part part) throws IOException {
@@ -191,10 +246,11 @@ public final class Shelf {
     }
 
     /** Reads every byte of a file that is to be a sealed part's. */
-    void check(Path file, Part part) throws IOException {
+    Summary check(Path file, Part part) throws IOException {
         try (ParquetReader reader = ParquetReader.open(file)) {
-            summaryIn(reader, part, file);
+            Summary summary = summaryIn(reader, part, file);
             reader.check();
+            return summary;
         }
     }
 
@@ -229,7 +285,7 @@ public final class Shelf {
     void onDamage(Part part) {
         needsCare = true;
         if (part.sealed()) {
-            sealed.remove(part.end(), part);
+            sealed.remove(part);
         } else {
             loaded = false;
         }
@@ -243,65 +299,82 @@ public final class Shelf {
     void seal(Path spool, long lastId, Runnable beforeInstalling) throws IOException {
         try (var rows = new SpooledRows(spool, cluster, lastId, Question.Filter.ALL)) {
             Summary summary = rows.summary();
-            for (PartTable table : PartTable.values()) {
-                try (var out = new ParquetWriter(draft(table.name()), table.columns())) {
-                    rows.read(table, 0, row -> {
-                        out.add(row);
-                        return true;
-                    });
-                    out.finish(Writer.copyOf(Summary.CODEC.encode(summary)).byteArray());
+            try (Drafts drafts = drafts(summary.part())) {
+                for (PartTable table : PartTable.values()) {
+                    try (var out = new ParquetWriter(drafts.of(table), table.columns())) {
+                        rows.read(table, 0, row -> {
+                            out.add(row);
+                            return true;
+                        });
+                        out.finish(Writer.copyOf(Summary.CODEC.encode(summary)).byteArray());
+                    }
                 }
-            }
-            beforeInstalling.run();
-            install(summary.part());
-        }
-    }
-
-    /** A file that only this thread writes. */
-    Path draft(String purpose) {
-        return folder.resolve(System.identityHashCode(Thread.currentThread()) + "-" + purpose + DRAFT);
-    }
-
-    void deleteDrafts() throws IOException {
-        try (var drafts = Files.newDirectoryStream(folder, "*" + DRAFT)) {
-            for (Path draft : drafts) {
-                Files.deleteIfExists(draft);
+                beforeInstalling.run();
+                install(summary, drafts);
             }
         }
     }
 
-    /** Gives this thread's two synced drafts their names. That of the requests comes last, and makes the part count. */
-    synchronized void install(Part part) throws IOException {
-        if (!lacks(part)) {
-            return;
-        }
-        Path day = requireNonNull(part.fileIn(folder, PartTable.REQUESTS).getParent());
+    synchronized Drafts drafts(Part part) throws IOException {
+        Path day = dayOf(part);
         if (!Files.exists(day)) {
             PrivateFiles.folder(day);
             sync(folder);
         }
-        for (PartTable table : List.of(PartTable.RESULTS, PartTable.REQUESTS)) {
-            Files.move(draft(table.name()), part.fileIn(folder, table), StandardCopyOption.ATOMIC_MOVE);
+        return new Drafts(Drafts.in(day), Drafts.in(day));
+    }
+
+    void deleteDrafts() throws IOException {
+        for (Path file : files()) {
+            if (file.toString().endsWith(Drafts.SUFFIX)) {
+                Files.deleteIfExists(file);
+            }
         }
-        sync(day);
-        for (Part replaced : put(part)) {
-            if (!replaced.fileIn(folder, PartTable.REQUESTS).equals(part.fileIn(folder, PartTable.REQUESTS))) {
+    }
+
+    /** Gives two synced drafts their names, unless another part holds theirs. That of the requests comes last, and makes the part count. */
+    synchronized void install(Summary summary, Drafts drafts) throws IOException {
+        Part part = summary.part();
+        List<Part> held = new ArrayList<>();
+        for (Part own : overlapping(part)) {
+            Summary other = describeIfSound(own).orElse(null);
+            if (other != null && other.holds(summary) && checkSealed(own)) {
+                return;
+            } else if (other != null && summary.holds(other)) {
+                held.add(own);
+            } else if (other != null && own.equals(part)) {
+                throw new IOException(part.fileIn(folder, PartTable.REQUESTS) + " has other messages under these IDs");
+            }
+        }
+        for (PartTable table : List.of(PartTable.RESULTS, PartTable.REQUESTS)) {
+            Files.move(drafts.of(table), part.fileIn(folder, table), StandardCopyOption.ATOMIC_MOVE);
+        }
+        sync(dayOf(part));
+        put(part);
+        for (Part replaced : held) {
+            if (!replaced.equals(part)) {
                 delete(replaced);
             }
         }
     }
 
     synchronized void delete(Part part) throws IOException {
-        sealed.remove(part.end(), part);
+        sealed.remove(part);
         for (PartTable table : PartTable.values()) {
             Files.deleteIfExists(part.fileIn(folder, table));
         }
-        try {
-            Files.deleteIfExists(
-                    requireNonNull(part.fileIn(folder, PartTable.REQUESTS).getParent()));
-        } catch (DirectoryNotEmptyException ignored) {
-            // The day has other parts.
+        // The day may be a symbolic link, which could be deleted whatever lies behind it.
+        try (Stream<Path> rest = Files.list(dayOf(part))) {
+            if (rest.findAny().isEmpty()) {
+                Files.delete(dayOf(part));
+            }
+        } catch (NoSuchFileException ignored) {
+            // It is gone already, or its storage is away.
         }
+    }
+
+    private Path dayOf(Part part) {
+        return requireNonNull(part.fileIn(folder, PartTable.REQUESTS).getParent());
     }
 
     static void sync(Path path) throws IOException {
@@ -310,17 +383,20 @@ public final class Shelf {
         }
     }
 
-    /** Returns those that it replaces. */
-    private List<Part> put(Part part) {
-        List<Part> replaced = overlapping(part);
-        sealed.put(part.end(), part);
-        replaced.forEach(old -> sealed.remove(old.end(), old));
-        return replaced;
+    private void put(Part part) {
+        longest = Math.max(longest, part.lastId() - part.afterId());
+        sealed.add(part);
     }
 
-    private List<Part> overlapping(Part other) {
-        return sealed.tailMap(other.start(), false).values().stream()
-                .takeWhile(own -> own.start().isBefore(other.end()))
+    /** The sealed parts that share IDs with one. */
+    List<Part> overlapping(Part other) {
+        return endingAfter(other.start()).stream()
+                .takeWhile(own -> own.life() == other.life() && own.lastId() - longest < other.lastId())
+                .filter(other::overlaps)
                 .toList();
+    }
+
+    private NavigableSet<Part> endingAfter(Point point) {
+        return sealed.tailSet(Part.spooled(point.life(), Long.MAX_VALUE, point.id()), false);
     }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.requests;
 
+import java.util.Iterator;
+import java.util.ArrayList;
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Writer;
@@ -25,9 +27,7 @@ record ShelfReader(Shelf shelf) implements RequestSource {
     @Override
     public DirectBuffer ask(Question question) {
         if (question instanceof Question.ListParts list) {
-            List<Part> page =
-                    shelf.after(list.after(), list.fromMs()).limit(MOST_PARTS).toList();
-            return Question.Parts.CODEC.encode(new Question.Parts(page, page.size() == MOST_PARTS));
+            return Question.Parts.CODEC.encode(page(list));
         } else if (question instanceof Question.Describe describe) {
             return from(describe.part(), part -> Summary.CODEC.encode(shelf.describe(part)));
         } else if (question instanceof Question.Scan scan) {
@@ -42,6 +42,19 @@ record ShelfReader(Shelf shelf) implements RequestSource {
             return accept(accept.gap());
         }
         throw new NoOtherCase(question);
+    }
+
+    /** The next page starts after this one's last end, so parts that end alike stay together. */
+    private Question.Parts page(Question.ListParts list) {
+        List<Part> page = new ArrayList<>();
+        for (Iterator<Part> parts = shelf.after(list.after(), list.fromMs()).iterator(); parts.hasNext(); ) {
+            Part part = parts.next();
+            if (page.size() >= MOST_PARTS && part.sealed() && page.get(page.size() - 1).end().isBefore(part.end())) {
+                return new Question.Parts(page, true);
+            }
+            page.add(part);
+        }
+        return new Question.Parts(page, false);
     }
 
     private DirectBuffer accept(RecordGap gap) {
@@ -62,11 +75,11 @@ record ShelfReader(Shelf shelf) implements RequestSource {
     }
 
     private DirectBuffer from(Part named, Reading reading) {
-        Part held = shelf.containing(named).orElseThrow(() -> new KestrelException("it lacks that part of the record"));
+        Part held = shelf.find(named).orElseThrow(() -> new KestrelException("it lacks that part of the record"));
         try {
             return reading.of(held.sealed() ? held : Part.spooled(held.life(), held.afterId(), named.lastId()));
         } catch (DamagedException | NoSuchFileException e) {
-            if (!held.sealed() && shelf.containing(named).filter(Part::sealed).isPresent()) {
+            if (!held.sealed() && shelf.find(named).filter(Part::sealed).isPresent()) {
                 return from(named, reading);
             }
             shelf.onDamage(held);

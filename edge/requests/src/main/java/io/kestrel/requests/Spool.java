@@ -72,6 +72,18 @@ final class Spool implements Closeable {
         }
     }
 
+    /** Whether a spool's file has all that this one has. */
+    boolean isPrefixOf(Path other) throws IOException {
+        try (Mapped mapped = new Mapped(other, header.cluster)) {
+            int[] checksum = {mapped.header.after.checksum()};
+            Position reached = mapped.visit(
+                    last.id(),
+                    at -> checksum[0] =
+                            Checksum.extend(checksum[0], mapped.bytes, at, 1 + (mapped.bytes.getByte(at) & 0xFF)));
+            return mapped.header.equals(header) && last.equals(new Position(reached.id(), checksum[0]));
+        }
+    }
+
     Part part() {
         return Part.spooled(header.life, header.after.id(), last.id());
     }

@@ -27,19 +27,60 @@ record Summary(
     static final int FORMAT = 1;
     static final Codec<Summary> CODEC = Codec.of(Summary.class);
 
+    /** In place of a leader's mark. */
+    static final long UNKNOWN = -1;
+
     record Reached(int matchingGroup, long timeMs) {}
 
-    /** Whether nothing is missing between the end of another part, or the start of the record, and this one. */
-    boolean follows(Recorded.Point end) {
-        return !cut.isEmpty() && !end.isBefore(cut.get(0).before());
+    /** The point that the record must reach for nothing to be missing before this part. */
+    Recorded.Point goesOnFrom() {
+        return cut.isEmpty() ? part.start() : cut.get(0).before();
     }
 
-    /** The time of the last {@link Recorded.Led} through an ID, or -1 if the part does not show it. */
+    /** Whether it has the messages just before a cut. */
+    boolean leadsTo(Recorded.Cut next) {
+        long id = next.before().id();
+        return part.afterId() < id
+                && id <= part.lastId()
+                && (ledMs(id) == next.ledMs() || (ledMs(id) == UNKNOWN && id == part.lastId()));
+    }
+
+    /** Whether it is proved to have every message of another part. */
+    boolean holds(Summary other) {
+        long id = other.part.lastId();
+        if (!part.contains(other.part)) {
+            return false;
+        } else if (id == part.lastId()) {
+            return last.equals(other.last);
+        }
+        return ledMs(id) == other.ledMs(id) && (ledMs(id) != UNKNOWN || part.afterId() == other.part.afterId());
+    }
+
+    /** Whether it has a leader's first entry under an ID where another part has something else. */
+    boolean forksFrom(Summary other) {
+        return leaders.stream()
+                .anyMatch(led -> other.part.contains(Part.spooled(part.life(), led.afterId(), led.afterId() + 1))
+                        && !other.leaders.contains(led));
+    }
+
+    /** The last ID that it has under a leader, or its start if it has none. */
+    long lastIdUnder(long leaderMs) {
+        return Stream.concat(leaders.stream().map(Recorded.Led::afterId), Stream.of(part.lastId()))
+                .filter(id -> leaderMs != UNKNOWN && ledMs(id) == leaderMs)
+                .reduce(part.afterId(), Math::max);
+    }
+
+    /** No result in a later part is earlier, of the matching groups that it has heard from. */
+    long settledMs() {
+        return reached.stream().mapToLong(Reached::timeMs).reduce(part.lastMs(), Math::min);
+    }
+
+    /** The time of the last {@link Recorded.Led} through an ID, or {@link #UNKNOWN} if the part does not show it. */
     long ledMs(long id) {
         return Stream.concat(
                         cut.stream().map(Recorded.Cut::ledMs),
                         leaders.stream().filter(led -> led.afterId() < id).map(Recorded.Led::timeMs))
-                .reduce(-1L, (earlier, later) -> later);
+                .reduce(UNKNOWN, (earlier, later) -> later);
     }
 
     boolean isFounding() {

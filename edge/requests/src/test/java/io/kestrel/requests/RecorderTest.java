@@ -1,5 +1,6 @@
 package io.kestrel.requests;
 
+import static io.kestrel.requests.TestCopy.AWAY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,9 +27,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Copies that are stopped, damaged and lost. */
 final class RecorderTest {
     private static final long DAY_MS = 86_400_000;
-    private static final RequestSource AWAY = question -> {
-        throw new KestrelException("ledger-3 does not answer");
-    };
 
     @TempDir
     Path folder;
@@ -212,7 +210,8 @@ final class RecorderTest {
     void oldPartsGoOnlyWhenBothClocksSaySoAndAreNotCopiedBack() throws IOException {
         long startMs = venue.timeMs;
         for (int day = 0; day < 6; day++) {
-            venue.trade(50);
+            // Enough for the next day to begin with a census.
+            venue.trade(400);
             venue.drain();
             venue.timeMs += DAY_MS;
         }
@@ -223,17 +222,14 @@ final class RecorderTest {
         assertSame(copy, whole);
 
         assertThat(copy.curate(2, venue.timeMs, whole.shelf.source())).isEqualTo(Curator.Findings.NONE);
-        assertThat(copy.shelf.sealedParts().values().stream().filter(part -> part.lastMs() < startMs + DAY_MS))
+        assertThat(copy.shelf.sealedParts().stream().filter(part -> part.lastMs() < startMs + DAY_MS))
                 .isEmpty();
         assertThat(copy.shelf.folder.resolve("2027-01-15")).doesNotExist();
         assertThatThrownBy(() -> copy.rows(1, PartTable.REQUESTS)).hasMessageContaining("lacks everything before");
-        assertThat(copy.record()
-                        .parts(
-                                Recorded.Point.START,
-                                startMs + 3 * DAY_MS + 1_000,
-                                Long.MAX_VALUE,
-                                RequestRecord.Start.UPGRADE))
-                .isNotEmpty();
+        List<long[]> rows = new ArrayList<>();
+        new AccountRecord(copy.record(), 1)
+                .read(PartTable.REQUESTS, OptionalLong.of(venue.timeMs - 3 * DAY_MS), Long.MAX_VALUE, rows::add);
+        assertThat(rows).isNotEmpty();
     }
 
     @Test

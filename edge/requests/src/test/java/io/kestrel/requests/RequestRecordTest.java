@@ -224,31 +224,79 @@ final class RequestRecordTest {
 
     @ParameterizedTest
     @CsvSource({"true,false,9", "false,true,9", "true,true,9", "true,true,2", "true,false,1"})
-    void saysThatItLacksWhatASurvivorHadUnderIdsThatWereAlreadyRecorded(
+    void recordsWhatASurvivorHadUnderIdsThatWereAlreadyRecorded(
             boolean othersElected, boolean survivorElected, int lostRequests) throws IOException {
         var venue = new TestVenue(9, 5);
+        List<TestCopy> copies = copiesOf(venue);
+        TestCopy behind = new TestCopy(venue, folder.resolve("behind"), 1).catchUp();
+        long forkMs = fork(venue, copies, othersElected, survivorElected, lostRequests, () -> {});
+
+        // This one never saw the lost branch, and neither branch replaces the other.
+        behind.catchUp();
+        TestCopy ahead = copies.get(0);
+        assertThat(ahead.curate(1, venue.timeMs).gap()).isEmpty();
+        List<Long> sentMs = venue.sent.stream()
+                .filter(sent -> sent.getKey().account == 1)
+                .map(Map.Entry::getValue)
+                .toList();
+        for (int round = 0; round < 2; round++) {
+            assertThat(ahead.rows(1, PartTable.REQUESTS))
+                    .map(RequestTable.TIME::of)
+                    .containsExactlyInAnyOrderElementsOf(sentMs);
+            assertThat(behind.curate(1, venue.timeMs, ahead.shelf.source()).gap())
+                    .isEmpty();
+            assertThat(ahead.curate(1, venue.timeMs, behind.shelf.source()).gap())
+                    .isEmpty();
+        }
+        assertThat(behind.rows(1, PartTable.REQUESTS))
+                .map(RequestTable.TIME::of)
+                .containsExactlyInAnyOrderElementsOf(sentMs);
+        assertThatThrownBy(() -> booksAt(forkMs + 5, copies)).isInstanceOf(NotRecordedException.class);
+        assertThat(booksAt(forkMs - 500, copies)).isEqualTo(venue.books.get(forkMs - 500));
+        assertBooksFrom(forkMs + 130, 11, venue, copies);
+    }
+
+    /** The first copy records a branch that a forced admission then loses. Returns when the branches parted. */
+    private static long fork(
+            TestVenue venue,
+            List<TestCopy> copies,
+            boolean othersElected,
+            boolean survivorElected,
+            int lostRequests,
+            Runnable beforeAdmission)
+            throws IOException {
         venue.trade(300);
         venue.command(1, new OmsCall.SealRequests());
         venue.trade(300);
         venue.drain();
-        List<TestCopy> copies = copiesOf(venue);
         long forkMs = venue.timeMs;
         venue.lose(
                 () -> {
                     venue.timeMs = forkMs + 50;
-                    refuse(venue, othersElected, lostRequests);
+                    venue.refuse(othersElected, lostRequests);
                     venue.command(1, new OmsCall.SealRequests());
                     copies.get(0).catchUp();
                 },
                 () -> {
                     venue.timeMs = forkMs;
-                    refuse(venue, survivorElected, 2);
+                    venue.refuse(survivorElected, 2);
                     venue.timeMs = forkMs + 100;
+                    beforeAdmission.run();
                 },
                 false);
         venue.trade(300);
         venue.drain();
         copies.forEach(TestCopy::catchUp);
+        return forkMs;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,false,9", "false,true,9", "true,true,9", "true,true,2", "true,false,1"})
+    void saysThatItLacksWhatASurvivorHadIfThatWasTrimmedUnrecorded(
+            boolean othersElected, boolean survivorElected, int lostRequests) throws IOException {
+        var venue = new TestVenue(9, 5);
+        List<TestCopy> copies = copiesOf(venue);
+        long forkMs = fork(venue, copies, othersElected, survivorElected, lostRequests, () -> venue.trim(1));
 
         var account = new AccountRecord(copies.get(0).record(), 1);
         for (long toMs : List.of(Long.MAX_VALUE, forkMs + 5)) {
@@ -275,29 +323,17 @@ final class RequestRecordTest {
     @Test
     void isWholeIfTheSurvivorOnlyLacksALaterLeadersEntries() throws IOException {
         var venue = new TestVenue(9, 5);
-        refuse(venue, true, 2);
+        venue.refuse(true, 2);
         TestCopy copy = copiesOf(venue).get(0);
         venue.lose(
                 () -> {
-                    refuse(venue, true, 3);
+                    venue.refuse(true, 3);
                     copy.catchUp();
                 },
                 false);
-        refuse(venue, false, 4);
+        venue.refuse(false, 4);
         assertThat(copy.catchUp().rows(1, PartTable.REQUESTS)).hasSize(9);
         assertThat(copy.record().lossesMs(0, Long.MAX_VALUE)).containsExactly(venue.timeMs - 4);
-    }
-
-    private static void refuse(TestVenue venue, boolean underNewLeader, int requests) {
-        if (underNewLeader) {
-            venue.elect();
-        }
-        for (int count = 0; count < requests; count++) {
-            Request request = new Request();
-            request.account = 1;
-            venue.timeMs++;
-            venue.send(request);
-        }
     }
 
     @Test
@@ -348,7 +384,7 @@ final class RequestRecordTest {
         List<Map<Long, BigInteger>> sides = new ArrayList<>();
         for (Instrument instrument : TestVenue.INSTRUMENTS) {
             var book = new PastBook(instrument, timeMs);
-            copies.forEach(copy -> book.add(copy.record(), () -> {}));
+            copies.forEach(copy -> book.add(copy.record(), () -> {}, generation -> false));
             sides.addAll(List.of(book.levels(true), book.levels(false)));
         }
         return sides;

@@ -2,6 +2,7 @@ package io.kestrel.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.KestrelException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -11,6 +12,10 @@ import java.util.OptionalLong;
 
 /** One ledger's copy of one group's record. */
 final class TestCopy {
+    static final RequestSource AWAY = question -> {
+        throw new KestrelException("ledger-3 does not answer");
+    };
+
     final Shelf shelf;
     final Recorder recorder;
     private final TestVenue venue;
@@ -63,7 +68,7 @@ final class TestCopy {
     }
 
     List<Path> files(PartTable table) {
-        return shelf.sealedParts().values().stream()
+        return shelf.sealedParts().stream()
                 .map(part -> part.fileIn(shelf.folder, table))
                 .toList();
     }

@@ -65,6 +65,8 @@ final class TestVenue {
     private final List<OmsMachine> oms = new ArrayList<>();
     private final List<MatchingMachine> matching = new ArrayList<>();
     private final long[] numbers = new long[ACCOUNTS + 1];
+    private int generation = 1;
+    private int era;
 
     /** A stream that keeps everything. */
     static final class Kept implements Outbox {
@@ -229,8 +231,21 @@ final class TestVenue {
 
     /** The first group gets a new leader. */
     void elect() {
-        oms.get(0).startEra(0, ++timeMs);
+        oms.get(0).startEra(era, ++timeMs);
         finish(oms.get(0));
+    }
+
+    /** The first account sends so many requests, a millisecond apart, which go no further than its group. */
+    void refuse(boolean underNewLeader, int requests) {
+        if (underNewLeader) {
+            elect();
+        }
+        for (int count = 0; count < requests; count++) {
+            Request request = new Request();
+            request.account = 1;
+            timeMs++;
+            send(request);
+        }
     }
 
     void trim(int group) {
@@ -256,13 +271,13 @@ final class TestVenue {
         System.arraycopy(numbersBefore, 0, numbers, 0, numbers.length);
         stream.blocks.subList(restores ? 0 : kept, stream.blocks.size()).clear();
         if (restores) {
-            stream.start = stream.trimmed = new Position(Generations.start(2), 0);
+            stream.start = stream.trimmed = new Position(Generations.start(++generation), 0);
         }
         oms.set(0, new OmsMachine(1, this::stream)).discard();
         oms.get(0).restore(new ByteArrayInputStream(saved.array(), 0, saved.position()));
         uncommitted.run();
-        oms.get(0).startEra(restores ? 0 : 7, ++timeMs);
-        finish(oms.get(0));
+        era += restores ? 0 : 7;
+        elect();
     }
 
     private <T> T anyOf(T[] values) {

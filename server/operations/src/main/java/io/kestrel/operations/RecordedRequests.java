@@ -1,5 +1,8 @@
 package io.kestrel.operations;
 
+import java.io.UncheckedIOException;
+import io.kestrel.protocol.Generations;
+import io.kestrel.stream.Positions;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.config.NodeConfig;
@@ -18,6 +21,8 @@ import java.util.List;
 
 /** One order-management group's record of requests, as an operator reads it. */
 public record RecordedRequests(Cluster cluster, int omsGroup) {
+    private static final Duration STATUS = Duration.ofSeconds(5);
+
     /** Its running ledgers, and the folders of this machine's stopped ones. */
     public List<RequestSource> copies() throws IOException {
         List<RequestSource> copies = new ArrayList<>();
@@ -49,6 +54,19 @@ public record RecordedRequests(Cluster cluster, int omsGroup) {
                 .max()
                 .orElseThrow();
         return Math.max(0, System.currentTimeMillis() - Duration.ofDays(days).toMillis());
+    }
+
+    /** Whether the restore that began a generation is proved to have lost nothing. Any other moves the changes' IDs to its range. */
+    public boolean lostNothingAt(int generation) {
+        try {
+            String leader = new Maintenance(cluster, progress -> {})
+                    .leaderOf("oms-" + omsGroup)
+                    .name();
+            Positions now = Positions.of(cluster.node(leader).status(STATUS));
+            return Generations.of(now.output(Streams.changes(omsGroup)).last().id()) < generation;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Where the group's stream ends now. */

@@ -1,5 +1,9 @@
 package io.kestrel.requests.parquet;
 
+import org.apache.parquet.format.MilliSeconds;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
+import org.apache.parquet.format.LogicalType;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.kestrel.platform.real.disk.PrivateFiles;
 import io.kestrel.protocol.Checksum;
@@ -130,6 +134,9 @@ public final class ParquetWriter implements Closeable {
             element.setConverted_type(ConvertedType.UTF8);
         } else if (column.form() == Column.Form.TIME) {
             element.setConverted_type(ConvertedType.TIMESTAMP_MILLIS);
+            // Without this, DuckDB and Polars take it for a local time.
+            element.setLogicalType(
+                    LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.MILLIS(new MilliSeconds()))));
         }
         return element;
     }

@@ -126,7 +126,7 @@ public final class BookCommand extends ClusterCommand {
             book.add(record, () -> {
                 drain(cluster);
                 record.await(recorded.end(RequestCommands.PATIENCE), RequestCommands.PATIENCE);
-            });
+            }, recorded::lostNothingAt);
         }
         return book;
     }

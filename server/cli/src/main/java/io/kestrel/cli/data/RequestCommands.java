@@ -59,6 +59,9 @@ public final class RequestCommands {
 
         private boolean headed;
 
+        /** A group's record, which may have rows of the account through a time. */
+        private record Source(RequestRecord record, long lastMs) {}
+
         @Override
         public void run(Cluster cluster) throws IOException {
             if (account < 1) {
@@ -68,55 +71,75 @@ public final class RequestCommands {
             }
             PartTable table = results ? PartTable.RESULTS : PartTable.REQUESTS;
             try (Output out = new Output()) {
-                for (RequestRecord record : records(cluster)) {
-                    if (fromMs == null && record.startMs() != 0) {
-                        System.err.println(
-                                "kestrel: the record of requests starts at " + TimeArgument.print(record.startMs()));
-                    }
-                    for (long lossMs : record.lossesMs(fromMs == null ? 0 : fromMs, toMs - 1)) {
-                        System.err.println("kestrel: the restore or forced admission at " + TimeArgument.print(lossMs)
-                                + " may have lost requests that no ledger had yet recorded");
-                    }
-                    new AccountRecord(record, account)
-                            .read(
-                                    table,
-                                    fromMs == null ? OptionalLong.empty() : OptionalLong.of(fromMs),
-                                    toMs - 1,
-                                    row -> {
-                                        if (!results
-                                                || Results.RESULT_ID.isIn(row)
-                                                || Results.kindOf(row) == OrderEvent.Kind.TRIGGERED) {
-                                            head(table, out);
-                                            out.text(table.columns().stream()
-                                                    .map(column -> cell(column, row))
-                                                    .collect(Collectors.joining(",", "", "\n")));
-                                        }
-                                    });
+                for (Source source : sources(cluster)) {
+                    print(source.record, Math.min(toMs - 1, source.lastMs), table, out);
                 }
                 head(table, out);
             }
         }
 
-        /** That of the account's group, up to date. Without order management to say which that is, all of them as they are. */
-        private List<RequestRecord> records(Cluster cluster) throws IOException {
-            RecordedRequests own;
-            Recorded.Point end;
+        private void print(RequestRecord record, long lastMs, PartTable table, Output out) {
+            if (fromMs != null && fromMs > lastMs) {
+                return;
+            }
+            if (fromMs == null && record.startMs() != 0) {
+                System.err.println("kestrel: the record of requests starts at " + TimeArgument.print(record.startMs()));
+            }
+            for (long lossMs : record.lossesMs(fromMs == null ? 0 : fromMs, lastMs)) {
+                System.err.println("kestrel: the restore or forced admission at " + TimeArgument.print(lossMs)
+                        + " may have lost requests that no ledger had yet recorded");
+            }
+            OptionalLong firstMs = fromMs == null ? OptionalLong.empty() : OptionalLong.of(fromMs);
+            new AccountRecord(record, account).read(table, firstMs, lastMs, row -> {
+                if (!results || Results.RESULT_ID.isIn(row) || Results.kindOf(row) == OrderEvent.Kind.TRIGGERED) {
+                    head(table, out);
+                    out.text(table.columns().stream()
+                            .map(column -> cell(column, row))
+                            .collect(Collectors.joining(",", "", "\n")));
+                }
+            });
+        }
+
+        /**
+         * That of the account's group, up to date, after those of the groups that may have had it until a restore or a forced admission.
+         * Without order management to say which that is, all of them as they are.
+         */
+        private List<Source> sources(Cluster cluster) throws IOException {
+            int holder = 0;
+            Recorded.Point end = Recorded.Point.START;
             try {
-                own = new RecordedRequests(
-                        cluster,
-                        cluster.venue().within(LEADER).holderOf(account).venue().group());
-                end = own.end(LEADER);
+                int group =
+                        cluster.venue().within(LEADER).holderOf(account).venue().group();
+                end = new RecordedRequests(cluster, group).end(LEADER);
+                holder = group;
             } catch (KestrelException e) {
                 System.err.println("kestrel: the latest requests may be missing: " + e.getMessage());
-                List<RequestRecord> all = new ArrayList<>();
-                for (int group = 1; group <= cluster.config().groups("oms"); group++) {
-                    all.add(new RequestRecord(new RecordedRequests(cluster, group).copies()));
-                }
-                return all;
             }
-            var record = new RequestRecord(own.copies());
-            record.await(end, PATIENCE);
-            return List.of(record);
+            List<Source> sources = new ArrayList<>();
+            for (int group = 1; group <= cluster.config().groups("oms"); group++) {
+                if (group != holder) {
+                    var recorded = new RecordedRequests(cluster, group);
+                    var record = new RequestRecord(recorded.copies());
+                    (holder == 0 ? OptionalLong.of(Long.MAX_VALUE) : endOfEarlierLives(recorded, record))
+                            .ifPresent(lastMs -> sources.add(new Source(record, lastMs)));
+                }
+            }
+            if (holder != 0) {
+                var record = new RequestRecord(new RecordedRequests(cluster, holder).copies());
+                record.await(end, PATIENCE);
+                sources.add(new Source(record, Long.MAX_VALUE));
+            }
+            return sources;
+        }
+
+        private static OptionalLong endOfEarlierLives(RecordedRequests recorded, RequestRecord record) {
+            long life;
+            try {
+                life = recorded.end(LEADER).life();
+            } catch (KestrelException away) {
+                return OptionalLong.of(Long.MAX_VALUE);
+            }
+            return record.latestBefore(life);
         }
 
         /** Comes with the first row, so that a failure prints nothing that could pass for an empty record. */

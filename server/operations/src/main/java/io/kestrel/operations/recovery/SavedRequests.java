@@ -1,5 +1,7 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.requests.RecordGap;
+import io.kestrel.requests.RecordBackup;
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
@@ -24,44 +26,23 @@ import java.util.stream.Stream;
 
 /** A backup's copy of one group's record of requests. It has the layout of a ledger's. */
 record SavedRequests(Path backup, String clusterId, int omsGroup) {
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
-
-    /** Copies what the ledgers have, and the rest through {@code lastId} from the group. Returns the files and their folders. */
-    List<Path> take(Cluster cluster, long lastId, Consumer<String> progress) throws IOException {
-        var shelf = new Shelf(backup, clusterId, omsGroup);
+    /**
+     * Copies what the ledgers have, and the rest through {@code lastId} from the group. Returns the files and their folders.
+     *
+     * @param unanswered is told why, if the copy has a gap that a ledger may fill which could not be read
+     */
+    List<Path> take(Cluster cluster, long lastId, Consumer<String> progress, Consumer<String> unanswered)
+            throws IOException {
+        var recorded = new RecordedRequests(cluster, omsGroup);
+        List<RequestSource> ledgers = recorded.copies();
         var group = new Followers(cluster.connections(), cluster.config().members("oms-" + omsGroup), omsGroup);
-        List<RequestSource> answering = new ArrayList<>();
-        try (var recorder = new Recorder(shelf, Long.MAX_VALUE)) {
-            for (RequestSource ledger : new RecordedRequests(cluster, omsGroup).copies()) {
-                try {
-                    recorder.copyFrom(ledger);
-                    answering.add(ledger);
-                } catch (KestrelException ignored) {
-                    // What no other has either is named below.
-                }
+        RecordBackup.Taken taken = saved().take(ledgers, group, lastId);
+        for (RecordGap gap : taken.record().gaps(recorded.keptFromMs())) {
+            progress.accept("in the backup, " + gap.text());
+            // An operator can accept only what every ledger lacks.
+            if (!taken.unanswered().isEmpty() && !new RequestRecord(ledgers).hasAccepted(gap)) {
+                unanswered.accept(taken.unanswered());
             }
-            for (long movedNs = System.nanoTime(); recorder.end().id() < lastId; ) {
-                long beforeId = recorder.end().id();
-                try {
-                    recorder.step(group, answering);
-                } catch (KestrelException ignored) {
-                    // The next member is tried.
-                }
-                if (recorder.end().id() > beforeId) {
-                    movedNs = System.nanoTime();
-                } else if (System.nanoTime() - movedNs > PATIENCE.toNanos()) {
-                    throw new KestrelException(Streams.requests(omsGroup) + " cannot be read after ID " + beforeId);
-                } else {
-                    LockSupport.parkNanos(20_000_000);
-                }
-            }
-            recorder.sync();
-        }
-        try {
-            new RequestRecord(List.of(shelf.source()))
-                    .parts(Recorded.Point.START, 0, Long.MAX_VALUE, RequestRecord.Start.UPGRADE);
-        } catch (NotRecordedException e) {
-            progress.accept("in the backup, " + e.getMessage());
         }
         try (Stream<Path> all = Files.walk(backup.resolve(Streams.requests(omsGroup)))) {
             return all.toList();
@@ -70,11 +51,12 @@ record SavedRequests(Path backup, String clusterId, int omsGroup) {
 
     /** The ledger must be stopped. */
     void giveTo(NodeConfig ledger) throws IOException {
-        if (!Files.exists(backup.resolve(Streams.requests(omsGroup)))) {
-            return;
+        if (Files.exists(backup.resolve(Streams.requests(omsGroup)))) {
+            saved().giveTo(new Shelf(ledger.dataDir(), clusterId, omsGroup));
         }
-        try (var recorder = new Recorder(new Shelf(ledger.dataDir(), clusterId, omsGroup), 0)) {
-            recorder.copyFrom(new Shelf(backup, clusterId, omsGroup).stopped());
-        }
+    }
+
+    private RecordBackup saved() {
+        return new RecordBackup(new Shelf(backup, clusterId, omsGroup));
     }
 }

@@ -1,0 +1,299 @@
+package io.kestrel.requests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.Request;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ways in which the record could lose rows, or pass for whole without them. */
+final class RecordGapsTest {
+    private static final long HOUR_MS = 3_600_000;
+    private static final long DAY_MS = 24 * HOUR_MS;
+
+    @TempDir
+    Path folder;
+
+    private final TestVenue venue = new TestVenue(1, 5);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestoreJoinsAPartThatOverlapsTheLedgersOwn(boolean sealedBefore) throws IOException {
+        venue.refuse(false, 5);
+        TestCopy old = copy("old").catchUp();
+        venue.trim(1);
+        venue.refuse(false, 5);
+        RecordBackup backup = backUp(old.shelf.source());
+        venue.refuse(false, 10);
+        if (sealedBefore) {
+            seal();
+        }
+        stop(copy("emptied").catchUp());
+        venue.trim(1);
+
+        backup.giveTo(copy("emptied").shelf);
+        TestCopy restored = copy("emptied").catchUp();
+        assertHasAll(restored.record());
+        seal();
+        assertHasAll(restored.catchUp().record());
+        assertThat(restored.curate(1, venue.timeMs).gap()).isEmpty();
+        TestCopy other = copy("other").catchUp(restored.shelf.source());
+        other.curate(1, venue.timeMs, restored.shelf.source());
+        assertHasAll(other.record());
+    }
+
+    @Test
+    void aRestoreReplacesADamagedPart() throws IOException {
+        venue.trade(600);
+        TestCopy hurt = copy("hurt").catchUp();
+        RecordBackup backup = backUp(hurt.shelf.source());
+        hurt.recorder.close();
+        Files.write(hurt.files(PartTable.REQUESTS).get(0), new byte[100]);
+        backup.giveTo(copy("hurt").shelf);
+        assertHasAll(copy("hurt").catchUp().record());
+    }
+
+    @Test
+    void aBackupGetsAPartThatIsSealedWhileItCopies() throws IOException {
+        venue.trade(300);
+        TestCopy ledger = copy("ledger").catchUp();
+        venue.trim(1);
+        RecordBackup backup = backUp(question -> {
+            if (question instanceof Question.ReadFile read && !read.part().sealed()) {
+                seal();
+                ledger.catchUp();
+            }
+            return ledger.shelf.source().ask(question);
+        });
+        assertHasAll(new RequestRecord(List.of(backup.shelf().source())));
+    }
+
+    @Test
+    void aBackupSaysThatItStopsShortIfItsLedgerGoesAway() throws IOException {
+        venue.trade(300);
+        TestCopy ledger = copy("ledger").catchUp();
+        venue.trim(1);
+        RequestSource failing = question -> (question instanceof Question.ReadFile read
+                                && !read.part().sealed()
+                        ? TestCopy.AWAY
+                        : ledger.shelf.source())
+                .ask(question);
+        RecordBackup.Taken taken = new RecordBackup(copy("backup").shelf)
+                .take(List.of(failing), venue.upstream(1), ledger.recorder.end().id());
+        assertThat(taken.unanswered()).contains("does not answer");
+        assertThat(taken.record().gaps(0)).singleElement().returns(ledger.recorder.end(), RecordGap::to);
+    }
+
+    @Test
+    void aGapBeforeAPartWithNoTimeIsSeen() throws IOException {
+        long startMs = venue.timeMs;
+        venue.refuse(false, 5);
+        venue.trim(1);
+        venue.elect();
+        seal();
+        venue.refuse(false, 5);
+        TestCopy copy = copy("emptied").catchUp();
+        assertThat(copy.shelf.sealedParts().first().isDated()).isFalse();
+
+        var account = new AccountRecord(copy.record(), 1);
+        assertThatThrownBy(() -> account.read(PartTable.REQUESTS, OptionalLong.of(startMs + 1), Long.MAX_VALUE, row -> {}))
+                .isInstanceOf(NotRecordedException.class);
+        assertThat(copy.record().gaps(startMs + 1)).hasSize(1);
+        List<long[]> rows = new ArrayList<>();
+        account.read(PartTable.REQUESTS, OptionalLong.of(startMs + 7), Long.MAX_VALUE, rows::add);
+        assertThat(rows).hasSize(5);
+    }
+
+    @Test
+    void theRecordMustReachWhatWasAwaitedWhicheverCopyAnswersThen() {
+        venue.refuse(false, 5);
+        TestCopy behind = copy("behind").catchUp();
+        venue.refuse(false, 5);
+        TestCopy ahead = copy("ahead").catchUp();
+        boolean[] alive = {true};
+        var record = new RequestRecord(List.of(
+                question -> (alive[0] ? ahead.shelf.source() : TestCopy.AWAY).ask(question), behind.shelf.source()));
+        record.await(ahead.recorder.end(), Duration.ZERO);
+        alive[0] = false;
+        assertThatThrownBy(() -> TestCopy.rows(record, 1, PartTable.REQUESTS)).hasMessageContaining("does not answer");
+    }
+
+    @Test
+    void leadersMarksThatARestoreLeavesBehindAreNoGap() throws IOException {
+        venue.refuse(false, 5);
+        RecordBackup backup = backUp();
+        venue.lose(
+                () -> {
+                    venue.elect();
+                    venue.trim(1);
+                    venue.elect();
+                    stop(copy("emptied").catchUp());
+                },
+                true);
+        backup.giveTo(copy("emptied").shelf);
+        TestCopy restored = copy("emptied").catchUp();
+        assertHasAll(restored.record());
+        assertThat(restored.record().gaps(0)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noBookIsGivenForATimeThatARecoveryMayHaveLost(boolean restores) throws IOException {
+        rest(3);
+        TestCopy copy = copy("a").catchUp();
+        long quietMs = venue.timeMs + 50;
+        venue.lose(() -> venue.timeMs += 100, restores);
+        rest(1);
+        copy.catchUp();
+        assertThatThrownBy(() -> bids(copy, quietMs, false)).hasMessageContaining("may have lost what came after");
+        if (restores) {
+            assertThat(bids(copy, quietMs, true)).isEqualTo(Map.of(50L, BigInteger.valueOf(3)));
+        }
+    }
+
+    @Test
+    void theRetentionKeepsTheCensusThatLaterBooksNeed() throws IOException {
+        rest(600);
+        for (int hour = 0; hour < 60; hour++) {
+            venue.timeMs += HOUR_MS;
+            rest(1);
+        }
+        TestCopy copy = copy("a").catchUp();
+        venue.trim(1);
+        copy.curate(1, venue.timeMs);
+        TestCopy emptied = copy("emptied").catchUp(copy.shelf.source());
+        emptied.curate(1, venue.timeMs, copy.shelf.source());
+        for (TestCopy each : List.of(copy, emptied)) {
+            assertThat(bids(each, venue.timeMs - 23 * HOUR_MS, false)).isEqualTo(Map.of(50L, BigInteger.valueOf(637)));
+        }
+    }
+
+    @Test
+    void theRetentionLeavesAMovedDaysLinkWhileAnyOfItIsDue() throws IOException {
+        long startMs = venue.timeMs;
+        for (int hour = 0; hour < 34; hour++) {
+            venue.trade(hour < 8 ? 250 : 2);
+            venue.drain();
+            venue.timeMs += HOUR_MS;
+        }
+        TestCopy copy = copy("a").catchUp();
+        Path first = copy.files(PartTable.REQUESTS).get(0);
+        Path day = moveDay(folder.resolve("cold"));
+        assertThat(copy.curate(1, venue.timeMs).gap()).isEmpty();
+        assertThat(day).isSymbolicLink();
+        assertThat(first).doesNotExist();
+        List<long[]> rows = new ArrayList<>();
+        new AccountRecord(copy.record(), 1)
+                .read(PartTable.REQUESTS, OptionalLong.of(startMs + 10 * HOUR_MS), Long.MAX_VALUE, rows::add);
+        assertThat(rows).map(RequestTable.TIME::of).isEqualTo(sentMs(startMs + 10 * HOUR_MS));
+    }
+
+    @Test
+    void aDayOnAnotherFileSystemTakesNewPartsAndIsMended() throws IOException {
+        Path memory = Path.of("/dev/shm");
+        assumeTrue(Files.isWritable(memory) && !Files.getFileStore(memory).equals(Files.getFileStore(folder)));
+        Path cold = Files.createTempDirectory(memory, "cold");
+        try {
+            venue.trade(300);
+            TestCopy moved = copy("a").catchUp();
+            moveDay(cold.resolve("day"));
+            venue.timeMs += DAY_MS;
+            venue.trade(10);
+            assertHasAll(moved.catchUp().record());
+
+            Files.write(moved.files(PartTable.REQUESTS).get(0), new byte[100]);
+            assertThat(moved.curate(9, venue.timeMs, copy("sound").catchUp().shelf.source())
+                            .gap())
+                    .isEmpty();
+            assertHasAll(moved.record());
+        } finally {
+            IoUtil.delete(cold.toFile(), false);
+        }
+    }
+
+    /** The first day of the copy "a". Returns the link. */
+    private Path moveDay(Path to) throws IOException {
+        Path day = copy("a").shelf.folder.resolve("2027-01-15");
+        Files.createDirectory(to);
+        try (Stream<Path> files = Files.list(day)) {
+            for (Path file : files.toList()) {
+                Files.move(file, to.resolve(file.getFileName()));
+            }
+        }
+        Files.delete(day);
+        return Files.createSymbolicLink(day, to);
+    }
+
+    private void rest(int orders) {
+        for (int order = 0; order < orders; order++) {
+            Request request = new Request();
+            request.account = 1;
+            request.instrument = 1;
+            request.buy = true;
+            request.price = 50;
+            request.quantity = 1;
+            venue.send(request);
+        }
+        venue.drain();
+    }
+
+    private static Map<Long, BigInteger> bids(TestCopy copy, long timeMs, boolean lostNothing) {
+        var book = new PastBook(TestVenue.INSTRUMENTS.get(0), timeMs);
+        book.add(copy.record(), () -> {}, generation -> lostNothing);
+        return book.levels(true);
+    }
+
+    private RecordBackup backUp(RequestSource... ledgers) throws IOException {
+        var backup = new RecordBackup(copy("backup").shelf);
+        RecordBackup.Taken taken = backup.take(
+                List.of(ledgers), venue.upstream(1), venue.upstream(1).state().lastId());
+        assertThat(taken.record().gaps(0)).isEmpty();
+        return backup;
+    }
+
+    private void assertHasAll(RequestRecord record) {
+        assertThat(TestCopy.rows(record, 1, PartTable.REQUESTS))
+                .map(RequestTable.TIME::of)
+                .isEqualTo(sentMs(0));
+    }
+
+    private List<Long> sentMs(long fromMs) {
+        return venue.sent.stream()
+                .filter(sent -> sent.getKey().account == 1 && sent.getValue() >= fromMs)
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    private static void stop(TestCopy copy) {
+        try (Recorder recorder = copy.recorder) {
+            recorder.sync();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void seal() {
+        venue.command(1, new OmsCall.SealRequests());
+    }
+
+    private TestCopy copy(String name) {
+        return new TestCopy(venue, folder.resolve(name), 1);
+    }
+}
