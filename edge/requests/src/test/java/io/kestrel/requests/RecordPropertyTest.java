@@ -1,5 +1,6 @@
 package io.kestrel.requests;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -238,7 +239,10 @@ final class RecordPropertyTest {
             copies.add(backups.get(random.nextInt(backups.size())).source());
         }
         List<Long> times = List.copyOf(venue.books.keySet());
-        long fromMs = times.isEmpty() ? 0 : times.get(times.size() - 1 - random.nextInt(1 + random.nextInt(times.size())));
+        if (times.isEmpty()) {
+            return;
+        }
+        long fromMs = times.get(times.size() - 1 - random.nextInt(1 + random.nextInt(times.size())));
         long toMs = random.nextInt(4) == 0 ? Long.MAX_VALUE : fromMs + random.nextInt(100);
         var record = new RequestRecord(copies);
         record.expect(end());
@@ -276,7 +280,7 @@ final class RecordPropertyTest {
         } catch (KestrelException refused) {
             return;
         }
-        List<Map<Long, BigInteger>> sides = venue.books.getOrDefault(timeMs, List.of());
+        List<Map<Long, BigInteger>> sides = requireNonNull(venue.books.get(timeMs));
         assertThat(List.of(book.levels(true), book.levels(false)))
                 .as("the book at %d", timeMs)
                 .isEqualTo(sides.subList(2 * instrument, 2 * instrument + 2));
