@@ -16,7 +16,4 @@ Where the IDs fell short, the gap was taken to lie after the last recorded row, 
 
 `RequestRecordTest` has the fork with either side elected, and both, on the bare machines. It was not staged on a real cluster.
 
-## Left to do
-
-- Record the survivor's branch too, which needs a third coordinate in a part's name. Until then an operator can only [accept the gap](bug-missing-requests-alarm-stays.md).
-- A ledger that had read none of the lost branch records the survivor's. Where one ledger's part is the longer, it replaces the other's. If the survivor's wins, the lost branch's rows go as if no ledger had read them.
+The survivor's branch [was recorded later](bug-j1-j2-survivors-branch.md).
