@@ -54,6 +54,21 @@ final class ParquetTest {
     }
 
     @Test
+    void timesAreInstantsInAnyZone() throws SQLException {
+        var venue = new TestVenue(1, 5);
+        venue.trade(100);
+        venue.command(1, new OmsCall.SealRequests());
+        new TestCopy(venue, folder, 1).catchUp();
+        for (PartTable table : PartTable.values()) {
+            assertThat(query(
+                            "FROM '" + folder + "/requests-*/*/*" + table.suffix()
+                                    + "' WHERE typeof(time) = 'TIMESTAMP WITH TIME ZONE'",
+                            table.columns()))
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
     void everyWidthAndPatternOfNullsComesBack() throws IOException, SQLException {
         Columns table = new Columns();
         table.text("label", "a", "b", "c");

@@ -2,6 +2,8 @@ package io.kestrel.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.matching.MatchingMachine;
 import io.kestrel.oms.OmsMachine;
@@ -56,6 +58,9 @@ final class TestVenue {
 
     /** Every request, as it was sent, with its time. */
     final List<Map.Entry<Request, Long>> sent = new ArrayList<>();
+
+    /** Streams that are not delivered for now. */
+    final Set<String> held = new HashSet<>();
 
     long timeMs = 1_800_000_000_000L;
 
@@ -322,6 +327,7 @@ final class TestVenue {
     private void deliver(BooleanSupplier due, String name, Machine receiver, int number) {
         Block block = stream(name).after(delivered.getOrDefault(name + ">" + number, 0L), Integer.MAX_VALUE);
         if (due.getAsBoolean()
+                && !held.contains(name)
                 && block.count() > 0
                 && (name.startsWith("results")
                         ? receiver.onExcerpt(name, Excerpt.of(block, number, new Writer())) == null

@@ -2,6 +2,8 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Outcome;
+import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.protocol.Report;
@@ -96,6 +98,27 @@ class RecordedRequestsTest {
             assertThat(answers(local)).isEqualTo(all);
             assertThat(local.ok(then)).isEqualTo(levels);
             local.run(book + " --at 2020-01-01x").failedWith(2, "give a time such as");
+        }
+    }
+
+    @Test
+    void anAccountThatARestoreMovedKeepsItsRequests() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
+            int account = 100_001;
+            String add = "add-accounts --from " + account + " --to " + account + " --oms-group ";
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok(add + 2);
+            try (Cluster cluster = local.open();
+                    var buyer = new TestTrader(cluster, cluster.tradeKey(account))) {
+                assertThat(buyer.buy(1, 10, 1)).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
+            }
+            List<String> recorded = local.ok("requests --account " + account);
+
+            local.ok("down");
+            local.ok("restore --accept-data-loss --from " + dir.resolve("backup"));
+            local.ok("up");
+            local.ok(add + 1);
+            assertThat(local.ok("requests --account " + account)).hasSize(2).isEqualTo(recorded);
         }
     }
 

@@ -1,0 +1,55 @@
+package io.kestrel.requests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Streams;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What happens to an order without its account asking. A trigger comes with the receipts, and so in no order with the results. */
+final class RecordedStopsTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void aPastBookHasAStopWhoseFillOvertookItsTrigger(int rules) {
+        var venue = new TestVenue(1, rules);
+        order(venue, 1, false, 105, 7, stop -> stop.stopPrice = 100);
+        venue.held.add(Streams.receipts(1, 1));
+        trigger(venue);
+        long restingMs = venue.timeMs;
+        order(venue, 2, true, 105, 7, request -> {});
+        venue.held.clear();
+        venue.drain();
+
+        var book = new PastBook(TestVenue.INSTRUMENTS.get(0), restingMs);
+        book.add(new TestCopy(venue, folder, 1).catchUp().record(), () -> {}, generation -> false);
+        assertThat(book.levels(false)).isEqualTo(Map.of(105L, BigInteger.valueOf(7)));
+    }
+
+    /** Two accounts of the second group trade at 100. */
+    private static void trigger(TestVenue venue) {
+        order(venue, 2, true, 100, 1, request -> {});
+        order(venue, 4, false, 100, 1, request -> {});
+    }
+
+    private static void order(
+            TestVenue venue, int account, boolean buy, long price, long quantity, Consumer<Request> terms) {
+        Request request = new Request();
+        request.account = account;
+        request.instrument = 1;
+        request.buy = buy;
+        request.price = price;
+        request.quantity = quantity;
+        terms.accept(request);
+        venue.send(request);
+        venue.drain();
+    }
+}
