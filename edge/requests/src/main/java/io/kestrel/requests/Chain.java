@@ -113,8 +113,8 @@ final class Chain {
     boolean isForked(Stretch stretch) {
         return stretch.overlaps()
                 && stretch.parts().stream()
-                        .anyMatch(one ->
-                                stretch.parts().stream().anyMatch(other -> summary(one).forksFrom(summary(other))));
+                        .anyMatch(one -> stretch.parts().stream()
+                                .anyMatch(other -> summary(one).forksFrom(summary(other))));
     }
 
     /** No row before a stretch is later. */
@@ -195,7 +195,8 @@ final class Chain {
         Point needed = cut.before();
         int last = lastThatStartsBefore(needed, at + 1);
         // A restore starts a generation, and goes on from committed entries alone.
-        if (last < 0 || Generations.of(needed.id()) != Generations.of(next.part().afterId())) {
+        if (last < 0
+                || Generations.of(needed.id()) != Generations.of(next.part().afterId())) {
             return Optional.empty();
         }
         List<Summary> before =

@@ -1,6 +1,5 @@
 package io.kestrel.requests;
 
-import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Recorded.Point;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +31,8 @@ public final class CopyComparison {
             // The two branches of a life that ended in a forced admission may happen to end alike.
             if (other != null
                     && !other.summary.last().equals(summary.last())
-                    && (part.life() == lastLife || other.summary.ledMs(part.lastId()) == summary.ledMs(part.lastId()))) {
+                    && (part.life() == lastLife
+                            || other.summary.ledMs(part.lastId()) == summary.ledMs(part.lastId()))) {
                 faults.add(other.holder + " and " + holder + " differ in " + ids);
             }
         }

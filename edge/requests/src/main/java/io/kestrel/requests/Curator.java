@@ -1,6 +1,5 @@
 package io.kestrel.requests;
 
-import org.jspecify.annotations.Nullable;
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Recorded.Point;
 import java.io.IOException;
@@ -8,11 +7,10 @@ import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Looks after a shelf's sealed parts, in blocking steps on a thread of its own: finds damage, fills gaps from other copies, and deletes what is too old. */
 public final class Curator {

@@ -1,6 +1,5 @@
 package io.kestrel.requests;
 
-import java.util.function.IntPredicate;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OrderEvent;
@@ -8,13 +7,13 @@ import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Recorded.Point;
 import java.math.BigInteger;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** One instrument's book after all that matching did up to a time. Each order-management group adds the orders of its own accounts. */
 public final class PastBook {
@@ -67,8 +66,9 @@ public final class PastBook {
             end = endOfNeeded(chain, start);
         }
         List<Stretch> all = chain.stretches;
-        int first = (int)
-                all.stream().takeWhile(stretch -> !start.isBefore(stretch.end())).count();
+        int first = (int) all.stream()
+                .takeWhile(stretch -> !start.isBefore(stretch.end()))
+                .count();
         if (first == all.size() || start.isBefore(all.get(first).start())) {
             throw new NotRecordedException("the record of requests lacks the census that the book at "
                     + Instant.ofEpochMilli(timeMs) + " is rebuilt from" + record.unlessSilent());
@@ -89,8 +89,9 @@ public final class PastBook {
             record.scan(stretch, PartTable.RESULTS, filter, this::onEvent);
         }
         if (orders.values().stream().anyMatch(order -> order.isUnsure && order.isPending && order.open > 0)) {
-            throw new NotRecordedException("the record of requests does not say whether an order had reached its book at "
-                    + Instant.ofEpochMilli(timeMs));
+            throw new NotRecordedException(
+                    "the record of requests does not say whether an order had reached its book at "
+                            + Instant.ofEpochMilli(timeMs));
         }
     }
 
@@ -149,8 +150,9 @@ public final class PastBook {
 
     /** Where the last census begins that holds at the time, in the life that the group was then in. */
     private Optional<Point> censusIn(Chain chain) {
-        List<Part> all =
-                chain.stretches.stream().flatMap(stretch -> stretch.parts().stream()).toList();
+        List<Part> all = chain.stretches.stream()
+                .flatMap(stretch -> stretch.parts().stream())
+                .toList();
         long life = 0;
         for (int at = all.size() - 1; at >= 0 && all.get(at).life() >= life; at--) {
             Summary summary = all.get(at).firstMs() > timeMs ? null : chain.summary(all.get(at));
@@ -168,8 +170,9 @@ public final class PastBook {
 
     /** A group that was founded after the time had none. */
     private void requireNoOrders(Chain chain) {
-        Summary first =
-                chain.stretches.isEmpty() ? null : chain.summary(chain.stretches.get(0).first());
+        Summary first = chain.stretches.isEmpty()
+                ? null
+                : chain.summary(chain.stretches.get(0).first());
         if (first == null || first.startMs() <= timeMs || !first.isFounding()) {
             throw new NotRecordedException(
                     "the record of requests does not say which orders were open at " + Instant.ofEpochMilli(timeMs)

@@ -1,6 +1,5 @@
 package io.kestrel.requests;
 
-import java.util.Optional;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.platform.real.disk.PrivateFiles;
@@ -18,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;

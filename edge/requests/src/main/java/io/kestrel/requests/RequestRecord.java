@@ -1,18 +1,17 @@
 package io.kestrel.requests;
 
-import io.kestrel.protocol.Epoch;
-import java.util.OptionalLong;
-import java.util.HashMap;
-import java.util.Map;
 import io.kestrel.client.KestrelException;
+import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Recorded.Point;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -100,7 +99,8 @@ public final class RequestRecord {
     Chain whole(Point after, PartTable table, long fromMs, long toMs, Start start) {
         for (long listedFromMs = fromMs; ; listedFromMs = 0) {
             Chain chain = chain(after, listedFromMs);
-            if (listedFromMs != 0 && chain.stretches.stream().map(Stretch::life).distinct().count() > 1) {
+            if (listedFromMs != 0
+                    && chain.stretches.stream().map(Stretch::life).distinct().count() > 1) {
                 // A life may go on from a point long before the last one's end.
                 continue;
             }
@@ -161,8 +161,8 @@ public final class RequestRecord {
         Chain chain = chain(Point.START, fromMs);
         List<Stretch> all = chain.stretches;
         return IntStream.range(1, all.size())
-                .takeWhile(at ->
-                        all.get(at - 1).lastMs() <= toMs || !all.get(at - 1).last().sealed())
+                .takeWhile(at -> all.get(at - 1).lastMs() <= toMs
+                        || !all.get(at - 1).last().sealed())
                 .filter(at -> all.get(at).life() != all.get(at - 1).life())
                 .mapToObj(chain::latestBefore)
                 .filter(timeMs -> timeMs >= fromMs && timeMs != Long.MAX_VALUE)
@@ -237,7 +237,12 @@ public final class RequestRecord {
                         page(copy, after, fromMs),
                         page -> !page.parts().isEmpty(),
                         page -> page.more()
-                                ? page(copy, page.parts().get(page.parts().size() - 1).end(), 0)
+                                ? page(
+                                        copy,
+                                        page.parts()
+                                                .get(page.parts().size() - 1)
+                                                .end(),
+                                        0)
                                 : new Question.Parts(List.of(), false))
                 .flatMap(page -> page.parts().stream());
     }
@@ -261,7 +266,9 @@ public final class RequestRecord {
     /** Whether a part has no request and no result. */
     boolean isEmpty(Part part) {
         boolean[] empty = {
-            scan(new Question.Scan(part, PartTable.REQUESTS, Question.Filter.ALL, 0, 1)).count() == 0
+            scan(new Question.Scan(part, PartTable.REQUESTS, Question.Filter.ALL, 0, 1))
+                            .count()
+                    == 0
         };
         if (empty[0]) {
             scan(part, PartTable.RESULTS, Question.Filter.ALL, row -> empty[0] &= Results.isCensus(row));

@@ -3,7 +3,6 @@ package io.kestrel.requests;
 import static io.kestrel.requests.parquet.Column.Form.REPEATING;
 import static io.kestrel.requests.parquet.Column.Form.RISING;
 
-import java.util.ArrayList;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.EveryField;
 import io.kestrel.protocol.Outcome;
@@ -11,6 +10,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.SelfTrade;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.requests.parquet.Column;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 

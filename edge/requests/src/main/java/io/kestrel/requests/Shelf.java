@@ -2,8 +2,6 @@ package io.kestrel.requests;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.NavigableSet;
 import io.kestrel.client.KestrelException;
 import io.kestrel.platform.real.disk.PrivateFiles;
 import io.kestrel.protocol.Recorded.Point;
@@ -15,7 +13,6 @@ import io.kestrel.requests.parquet.ParquetWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -25,11 +22,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -175,7 +172,8 @@ public final class Shelf {
         if (sealed.contains(named) && named.sealed()) {
             return Optional.of(named);
         }
-        return Stream.concat(spooledParts().stream(), overlapping(named).stream().filter(own -> !named.sealed()))
+        return Stream.concat(
+                        spooledParts().stream(), overlapping(named).stream().filter(own -> !named.sealed()))
                 .filter(own -> own.start().equals(named.start()) && own.contains(named))
                 .findFirst();
     }

@@ -1,7 +1,5 @@
 package io.kestrel.requests;
 
-import java.util.Iterator;
-import java.util.ArrayList;
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Writer;
@@ -13,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,7 +49,9 @@ record ShelfReader(Shelf shelf) implements RequestSource {
         List<Part> page = new ArrayList<>();
         for (Iterator<Part> parts = shelf.after(list.after(), list.fromMs()).iterator(); parts.hasNext(); ) {
             Part part = parts.next();
-            if (page.size() >= MOST_PARTS && part.sealed() && page.get(page.size() - 1).end().isBefore(part.end())) {
+            if (page.size() >= MOST_PARTS
+                    && part.sealed()
+                    && page.get(page.size() - 1).end().isBefore(part.end())) {
                 return new Question.Parts(page, true);
             }
             page.add(part);

@@ -46,7 +46,10 @@ final class SurvivorsLog {
         for (Term term : terms) {
             for (Summary own : summaries(shelf, term.life, term.afterId, term.lastId)) {
                 long lastId = Math.min(term.lastId, own.lastIdUnder(term.ledMs));
-                if (lastId > Math.max(shared.id(), Math.max(term.afterId, own.part().afterId()))
+                if (lastId
+                                > Math.max(
+                                        shared.id(),
+                                        Math.max(term.afterId, own.part().afterId()))
                         && own.ledMs(lastId) == term.ledMs) {
                     shared = new Point(term.life, lastId);
                 }

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.UncheckedIOException;
-import java.time.Duration;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Request;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +113,8 @@ final class RecordGapsTest {
         assertThat(copy.shelf.sealedParts().first().isDated()).isFalse();
 
         var account = new AccountRecord(copy.record(), 1);
-        assertThatThrownBy(() -> account.read(PartTable.REQUESTS, OptionalLong.of(startMs + 1), Long.MAX_VALUE, row -> {}))
+        assertThatThrownBy(
+                        () -> account.read(PartTable.REQUESTS, OptionalLong.of(startMs + 1), Long.MAX_VALUE, row -> {}))
                 .isInstanceOf(NotRecordedException.class);
         assertThat(copy.record().gaps(startMs + 1)).hasSize(1);
         List<long[]> rows = new ArrayList<>();
@@ -219,7 +220,10 @@ final class RecordGapsTest {
             assertHasAll(moved.catchUp().record());
 
             Files.write(moved.files(PartTable.REQUESTS).get(0), new byte[100]);
-            assertThat(moved.curate(9, venue.timeMs, copy("sound").catchUp().shelf.source())
+            assertThat(moved.curate(
+                                    9,
+                                    venue.timeMs,
+                                    copy("sound").catchUp().shelf.source())
                             .gap())
                     .isEmpty();
             assertHasAll(moved.record());

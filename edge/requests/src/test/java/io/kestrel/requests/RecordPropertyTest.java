@@ -3,7 +3,6 @@ package io.kestrel.requests;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Recorded.Point;
@@ -14,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -197,8 +197,7 @@ final class RecordPropertyTest {
             return ledger.shelf.source().ask(question);
         };
         var shelf = new Shelf(folder.resolve("backup" + folders++), "cluster", 1);
-        RecordBackup.Taken taken =
-                new RecordBackup(shelf).take(List.of(sealing), venue.upstream(1), end().id());
+        RecordBackup.Taken taken = new RecordBackup(shelf).take(List.of(sealing), venue.upstream(1), end().id());
         assertThat(taken.unanswered()).isEmpty();
         assertThat(rowsOn(shelf)).containsAll(expected);
         backups.add(shelf);
@@ -295,7 +294,8 @@ final class RecordPropertyTest {
         for (TestCopy ledger : ledgers) {
             all.addAll(rowsOn(ledger.shelf));
         }
-        RequestSource[] everyone = ledgers.stream().map(copy -> copy.shelf.source()).toArray(RequestSource[]::new);
+        RequestSource[] everyone =
+                ledgers.stream().map(copy -> copy.shelf.source()).toArray(RequestSource[]::new);
         for (int round = 0; round < 2; round++) {
             venue.refuse(false, 1);
             venue.command(1, new OmsCall.SealRequests());
@@ -335,8 +335,8 @@ final class RecordPropertyTest {
     }
 
     private static List<Row> rowsOf(RequestSource source, Part part) {
-        var scan =
-                new Question.Scan(part, PartTable.REQUESTS, new Question.Filter(ACCOUNT, 0), 0, Question.Scan.MOST_ROWS);
+        var scan = new Question.Scan(
+                part, PartTable.REQUESTS, new Question.Filter(ACCOUNT, 0), 0, Question.Scan.MOST_ROWS);
         return Question.Rows.CODEC.decode(source.ask(scan)).decode(PartTable.REQUESTS).stream()
                 .map(RecordPropertyTest::rowOf)
                 .toList();

@@ -4,7 +4,6 @@ import static io.kestrel.requests.TestCopy.AWAY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Recorded;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -2,8 +2,6 @@ package io.kestrel.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.matching.MatchingMachine;
 import io.kestrel.oms.OmsMachine;
@@ -36,9 +34,11 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;

@@ -2,10 +2,10 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.protocol.Outcome;
-import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
+import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import java.io.IOException;
 import java.io.UncheckedIOException;

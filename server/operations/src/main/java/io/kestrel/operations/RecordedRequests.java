@@ -1,20 +1,20 @@
 package io.kestrel.operations;
 
-import java.io.UncheckedIOException;
-import io.kestrel.protocol.Generations;
-import io.kestrel.stream.Positions;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.LedgerClient;
 import io.kestrel.ledger.database.Ledgers;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
 import io.kestrel.requests.RequestSource;
 import io.kestrel.requests.Shelf;
+import io.kestrel.stream.Positions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,5 @@
 package io.kestrel.requests.parquet;
 
-import org.apache.parquet.format.MilliSeconds;
-import org.apache.parquet.format.TimeUnit;
-import org.apache.parquet.format.TimestampType;
-import org.apache.parquet.format.LogicalType;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.kestrel.platform.real.disk.PrivateFiles;
 import io.kestrel.protocol.Checksum;
@@ -35,11 +31,15 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MilliSeconds;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
@@ -135,8 +135,7 @@ public final class ParquetWriter implements Closeable {
         } else if (column.form() == Column.Form.TIME) {
             element.setConverted_type(ConvertedType.TIMESTAMP_MILLIS);
             // Without this, DuckDB and Polars take it for a local time.
-            element.setLogicalType(
-                    LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.MILLIS(new MilliSeconds()))));
+            element.setLogicalType(LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.MILLIS(new MilliSeconds()))));
         }
         return element;
     }

@@ -123,10 +123,13 @@ public final class BookCommand extends ClusterCommand {
         for (int group = 1; group <= cluster.config().groups("oms"); group++) {
             var recorded = new RecordedRequests(cluster, group);
             var record = new RequestRecord(recorded.copies());
-            book.add(record, () -> {
-                drain(cluster);
-                record.await(recorded.end(RequestCommands.PATIENCE), RequestCommands.PATIENCE);
-            }, recorded::lostNothingAt);
+            book.add(
+                    record,
+                    () -> {
+                        drain(cluster);
+                        record.await(recorded.end(RequestCommands.PATIENCE), RequestCommands.PATIENCE);
+                    },
+                    recorded::lostNothingAt);
         }
         return book;
     }

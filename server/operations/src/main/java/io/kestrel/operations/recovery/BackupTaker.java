@@ -166,7 +166,8 @@ public final class BackupTaker {
                     .last()
                     .id();
             if (lastId > 0 && !Generations.isStart(lastId)) {
-                files.addAll(new SavedRequests(folder, cluster.config().id(), number).take(cluster, lastId, progress, why -> unanswered.put(Streams.requests(number), why)));
+                files.addAll(new SavedRequests(folder, cluster.config().id(), number)
+                        .take(cluster, lastId, progress, why -> unanswered.put(Streams.requests(number), why)));
             }
         }
         List<Manifest.Part> parts = new ArrayList<>();

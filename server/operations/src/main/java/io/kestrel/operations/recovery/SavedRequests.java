@@ -1,26 +1,19 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.requests.RecordGap;
-import io.kestrel.requests.RecordBackup;
-import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.RecordedRequests;
-import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
 import io.kestrel.requests.Followers;
-import io.kestrel.requests.NotRecordedException;
-import io.kestrel.requests.Recorder;
+import io.kestrel.requests.RecordBackup;
+import io.kestrel.requests.RecordGap;
 import io.kestrel.requests.RequestRecord;
 import io.kestrel.requests.RequestSource;
 import io.kestrel.requests.Shelf;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
