@@ -97,6 +97,10 @@ public final class Result {
             size = WIDE)
     public long lag;
 
+    /** Only if a triggered stop of the same account has caused this cancel: that stop's request. */
+    @Wire(at = 17, in = "CANCELLED", presence = ADDED, size = WIDE)
+    public long stop;
+
     /** The last sequence that one of its addressees had been given when it arose. */
     public long sequenceFor(int omsGroup) {
         return Math.max(0, sequence - (to.makerGroup == omsGroup ? to.makerLag : lag));

@@ -3,6 +3,8 @@ package io.kestrel.oms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.kestrel.testkit.KnownBug;
+import io.kestrel.protocol.SelfTrade;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Action;
@@ -248,6 +250,49 @@ class SharedSettingsTest {
                 .singleElement()
                 .matches(report -> report.reason == CancelReason.UNFILLED);
         assertThat(trader.openOrders()).isEmpty();
+    }
+
+    @Test
+    @SuppressWarnings("EnumOrdinal") // As on the wire.
+    void theCancelsOfATriggeredStopNameIt() {
+        TradingDesk trader = desk(1);
+        long resting = trader.sell(1, 101, 1);
+        Request stop = stopAt(trader, 100);
+        stop.options = SelfTrade.CANCEL_OLDEST.ordinal();
+        long cause = trader.send(stop);
+
+        trade(1, 100);
+
+        assertThat(trader.reports(Report.Kind.CANCELLED))
+                .extracting(report -> report.request, report -> report.reason, report -> report.cause)
+                .containsExactly(
+                        tuple(resting, CancelReason.SELF_TRADE, cause), tuple(cause, CancelReason.UNFILLED, cause));
+    }
+
+    @Test
+    void aSmallBuyByCashIsWithinTheGreatestQuantity() {
+        decide(new OmsChange.SetBand(1, 1_000, 100));
+        decide(new OmsChange.SetSizes(1, new Sizes(0, 10, 0, 0)));
+        TradingDesk trader = desk(1);
+        Request twoLotsWorth = trader.order(1, true, 200, 200);
+        twoLotsWorth.options = Request.MARKET;
+        twoLotsWorth.tif = TimeInForce.IOC;
+        trader.send(twoLotsWorth);
+
+        KnownBug.expectFailure("J17", "TOO_LARGE", () -> assertThat(trader.refusals()).isEmpty());
+    }
+
+    /** The resume goes through one group only, as {@code OmsClient.change} sends it, and is confirmed. */
+    @Test
+    void aHaltThatWaitsInAnotherGroupUndoesNoResumeThatSucceeded() {
+        oms(2).apply(new OmsChange.SetTrading(1, TradingState.HALTED));
+        oms(1).apply(new OmsChange.SetTrading(1, TradingState.OPEN));
+        exchange.match(oms(1), 1, ALL);
+        exchange.deliver("receipts-1-1", oms(1), ALL);
+        boolean confirmed = oms(1).venue().matching().stream().allMatch(link -> link.confirmed() == link.sent());
+        settle();
+
+        KnownBug.expectFailure("C4", "HALTED", () -> assertThat(confirmed ? book(1).state() : TradingState.OPEN).isEqualTo(TradingState.OPEN));
     }
 
     @Test

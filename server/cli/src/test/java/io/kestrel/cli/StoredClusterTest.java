@@ -32,6 +32,7 @@ class StoredClusterTest {
                 cluster.up();
                 checkAccounts(test);
                 checkStreams(test);
+                checkLastPrice(cluster);
                 checkNextTrade(test, cluster);
             }
         }
@@ -71,6 +72,15 @@ class StoredClusterTest {
         assertThat(rows(test, "bus-1-a", "results-1", 1, 601)).isEqualTo(results);
         assertThat(rows(test, "oms-1-a", "trades-1", 1, 601)).isEqualTo(trades);
         assertThat(rows(test, "bus-1-a", "trades-1", 1, 601)).isEqualTo(trades);
+    }
+
+    /** Only the record has it, and bands and stops rest on it. */
+    private static void checkLastPrice(Cluster cluster) {
+        assertThat(cluster.connections()
+                        .book(cluster.config().members("matching-1"), cluster.venue().instruments().get(0).instrument())
+                        .standing()
+                        .reference())
+                .isEqualTo(10);
     }
 
     /** The buyer meets one order from the snapshot, and one from the log after it. */

@@ -69,6 +69,8 @@ public final class Broadcast {
                 first.change(open);
                 first.awaitMatching(open.instrument());
             });
+            var phase = new OmsChange.SetPhase(open.instrument(), open.phase());
+            spread(phase, first -> phase.holdsIn(first.listing(open.instrument())));
             finishEasing(new SetTrading(open.instrument(), TradingState.OPEN));
             awaitCaches();
         } else if (change instanceof OmsChange.Relist relist) {
@@ -123,7 +125,6 @@ public final class Broadcast {
             if (group.equals(groups.get(0))) {
                 group.finish(trading);
             } else {
-                GroupSettings.copy(groups.get(0), group);
                 followFirst(group, trading, first -> stateIn(first, trading) == trading.state());
             }
         });

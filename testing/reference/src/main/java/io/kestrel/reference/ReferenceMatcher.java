@@ -139,6 +139,10 @@ public final class ReferenceMatcher {
             .thenComparingLong(order -> order.id.request));
     private long arrivals;
     private boolean indirect;
+
+    /** The request of the stop that is entering after its wait, or zero. */
+    private long enteringStop;
+
     private List<Result> results = List.of();
     private long sequence;
     private boolean marked;
@@ -518,7 +522,9 @@ public final class ReferenceMatcher {
         late = false;
         for (Order stop = nextTriggered(instrument); stop != null; stop = nextTriggered(instrument)) {
             remove(stop);
+            enteringStop = stop.id.request;
             enter(stop);
+            enteringStop = 0;
         }
     }
 
@@ -614,6 +620,7 @@ public final class ReferenceMatcher {
         Result result = new Result();
         result.kind = kind;
         result.to.indirect = indirect;
+        result.stop = kind == Result.Kind.CANCELLED ? enteringStop : 0;
         result.sequence = sequence;
         result.instrument = id.instrument;
         result.account = id.account;

@@ -28,6 +28,9 @@ public final class FlatResult {
     /** See {@link Addressees#indirect}. */
     public boolean indirect;
 
+    /** See {@link Result#stop}. */
+    public long stop;
+
     /** The code of a {@link CancelReason}. */
     public int reason;
 
@@ -99,6 +102,7 @@ public final class FlatResult {
         makerRate = 0;
         takerRate = 0;
         reason = 0;
+        stop = 0;
         return spare >= 0 && (at == end || (at < end && readRest(from, at, end)));
     }
 
@@ -156,5 +160,6 @@ public final class FlatResult {
         auction = result.auction;
         reason = result.reason.ordinal();
         indirect = result.to.indirect;
+        stop = result.stop;
     }
 }

@@ -36,6 +36,9 @@ public final class Item extends FlatRequest {
     /** It stands for an order that its account has not just sent. See {@link Addressees#indirect}. */
     public boolean indirect;
 
+    /** The venue is acting on that order. Any other indirect item is a stop that has been triggered. */
+    public boolean byVenue;
+
     /** One or zero, to be used without a jump. */
     public int mayRest() {
         return (1 << GTC | 1 << POST) >>> tif() & 1;

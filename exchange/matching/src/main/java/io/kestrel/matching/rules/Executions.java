@@ -202,6 +202,8 @@ final class Executions {
 
     private void emit(Result result, Item item, long request, long quantity) {
         result.to.indirect = item.indirect;
+        boolean byStop = item.indirect && !item.byVenue;
+        result.stop = byStop && result.kind == Result.Kind.CANCELLED && ruleBook.hasRules6() ? item.number : 0;
         result.sequence = item.sequence;
         result.instrument = item.instrument;
         result.account = item.account;

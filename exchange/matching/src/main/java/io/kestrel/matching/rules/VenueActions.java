@@ -57,6 +57,7 @@ public final class VenueActions {
         books = queues.books;
         orders = queues.orders;
         subject.indirect = true;
+        subject.byVenue = true;
     }
 
     public boolean isBusy() {

@@ -194,7 +194,7 @@ public final class Settlement {
         } else if (result.kind == FlatResult.AMENDED) {
             onAmended(result, group);
         } else if (covers(result) && (closes == (result.kind == FlatResult.CANCELLED) || !venue.hasRules2())) {
-            reporter.released(order, result, result.indirect ? 0 : causeOf(result, group));
+            reporter.released(order, result, causeOf(result, group));
             record.result(order, result, OWN, result.quantity, group, results.currentId());
             release(result.quantity);
             if (!closes) {
@@ -206,6 +206,9 @@ public final class Settlement {
     }
 
     private long causeOf(FlatResult result, int group) {
+        if (result.indirect) {
+            return venue.hasRules6() ? result.stop : 0;
+        }
         return venue.hasRules5() ? sent.numberOf(group, result.sequence) : sent.advanceTo(group, result.sequence);
     }
 

@@ -105,7 +105,7 @@ public final class StreamCsv {
 
     @EveryField(
             of = Result.class,
-            except = {"lag", "to", "takerBuys"})
+            except = {"lag", "stop", "to", "takerBuys"})
     private void result(StringBuilder row) {
         result.read(message);
         boolean fill = result.kind == Result.Kind.FILL;

@@ -1,5 +1,6 @@
 package io.kestrel.operations.setup;
 
+import io.kestrel.operations.GroupSettings;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.OmsClient;
@@ -90,13 +91,16 @@ final class Newcomers {
         if (own.state().compareTo(first.state()) < 0) {
             group.change(new OmsChange.SetTrading(0, first.state(), true), own);
         }
-        if (own.ordersPerSecond() != first.ordersPerSecond() || own.openOrdersLimit() != first.openOrdersLimit()) {
-            group.change(new OmsChange.SetLimits(0, first.ordersPerSecond(), first.openOrdersLimit()), own);
-        }
         if (own.rulesVersion() < first.rulesVersion()) {
             group.change(new OmsChange.SetRules(first.rulesVersion()));
         }
-        if (first.rulesVersion() >= 5) {
+        boolean versioned = GroupSettings.copy(source, group);
+        if (!versioned
+                && (own.ordersPerSecond() != first.ordersPerSecond()
+                        || own.openOrdersLimit() != first.openOrdersLimit())) {
+            group.change(new OmsChange.SetLimits(0, first.ordersPerSecond(), first.openOrdersLimit()), own);
+        }
+        if (!versioned && first.rulesVersion() >= 5) {
             FeeRates rates = source.fees(0).rates();
             if (!rates.equals(group.fees(0).rates())) {
                 group.change(new OmsChange.SetFees(0, List.of(rates)), own);
@@ -111,6 +115,7 @@ final class Newcomers {
         List<OmsChange> lacking = Venue.instrumentsOf(source).stream()
                 .flatMap(listing ->
                         lacking(listing, listings.get(listing.instrument().id())))
+                .filter(change -> !versioned || change instanceof OmsChange.SetTrading)
                 .limit(CHANGES_PER_READING)
                 .toList();
         lacking.forEach(change -> group.change(change, own));
