@@ -151,7 +151,9 @@ public final class Venue {
 
     private String describeFully(Result result) {
         return describe(result)
-                + (timeMs == 0 ? "" : " " + result.reason + " " + result.auction + " " + result.to.indirect + " " + result.stop);
+                + (timeMs == 0
+                        ? ""
+                        : " " + result.reason + " " + result.auction + " " + result.to.indirect + " " + result.stop);
     }
 
     private List<String> finish(MatchingMachine target, Function<Result, String> describe) {

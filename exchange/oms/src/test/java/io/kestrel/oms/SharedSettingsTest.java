@@ -3,8 +3,6 @@ package io.kestrel.oms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.kestrel.testkit.KnownBug;
-import io.kestrel.protocol.SelfTrade;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Action;
@@ -22,10 +20,12 @@ import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.SelfTrade;
 import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.MatchingCall;
+import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -279,7 +279,8 @@ class SharedSettingsTest {
         twoLotsWorth.tif = TimeInForce.IOC;
         trader.send(twoLotsWorth);
 
-        KnownBug.expectFailure("J17", "TOO_LARGE", () -> assertThat(trader.refusals()).isEmpty());
+        KnownBug.expectFailure(
+                "J17", "TOO_LARGE", () -> assertThat(trader.refusals()).isEmpty());
     }
 
     /** The resume goes through one group only, as {@code OmsClient.change} sends it, and is confirmed. */
@@ -292,7 +293,11 @@ class SharedSettingsTest {
         boolean confirmed = oms(1).venue().matching().stream().allMatch(link -> link.confirmed() == link.sent());
         settle();
 
-        KnownBug.expectFailure("C4", "HALTED", () -> assertThat(confirmed ? book(1).state() : TradingState.OPEN).isEqualTo(TradingState.OPEN));
+        KnownBug.expectFailure(
+                "C4",
+                "HALTED",
+                () -> assertThat(confirmed ? book(1).state() : TradingState.OPEN)
+                        .isEqualTo(TradingState.OPEN));
     }
 
     @Test

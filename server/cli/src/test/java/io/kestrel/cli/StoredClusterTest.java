@@ -77,7 +77,9 @@ class StoredClusterTest {
     /** Only the record has it, and bands and stops rest on it. */
     private static void checkLastPrice(Cluster cluster) {
         assertThat(cluster.connections()
-                        .book(cluster.config().members("matching-1"), cluster.venue().instruments().get(0).instrument())
+                        .book(
+                                cluster.config().members("matching-1"),
+                                cluster.venue().instruments().get(0).instrument())
                         .standing()
                         .reference())
                 .isEqualTo(10);

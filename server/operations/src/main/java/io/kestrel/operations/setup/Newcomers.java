@@ -1,11 +1,11 @@
 package io.kestrel.operations.setup;
 
-import io.kestrel.operations.GroupSettings;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.OmsClient;
 import io.kestrel.client.Waiting;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.GroupSettings;
 import io.kestrel.operations.Maintenance;
 import io.kestrel.operations.Venue;
 import io.kestrel.operations.site.StandbyStatus;
