@@ -6,6 +6,7 @@ import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.simulator.exchange.SimReplica;
+import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,33 @@ class WallClockTest {
         scenario.waitSeconds(5);
 
         assertDates(scenario, 0, () -> down.forEach(replica -> replica.host().start()));
+    }
+
+    /** A member that wakes from a pause answers as late, and its reading fits the wrong clock as well as the right ones. */
+    @ParameterizedTest
+    @ValueSource(longs = {20_000, -20_000})
+    void aLateAnswerIsNoSecondVoteForTheLeadersWrongClock(long errorMs) {
+        var scenario = new Scenario(3);
+        for (String group : GROUPS) {
+            SimReplica wrong = scenario.awaitLeader(group);
+            SimReplica late = scenario.peersOf(wrong).get(0);
+            wrong.host().jumpWallClock(errorMs);
+            scenario.waitSeconds(1);
+            scenario.world.network().delay(wrong.host(), late.host(), 300 * World.MILLIS);
+            scenario.world.network().delay(late.host(), wrong.host(), 300 * World.MILLIS);
+        }
+        scenario.waitSeconds(3);
+
+        for (int round = 0; round < 5; round++) {
+            int trades = tradeTimes(scenario).size();
+            long fromMs = scenario.exchange.operator().host().epochMillis() - 10;
+            scenario.trade(20);
+            scenario.world.runFor(100 * World.MILLIS);
+            long toMs = scenario.exchange.operator().host().epochMillis() + 10;
+            assertThat(tradeTimes(scenario).stream().skip(trades))
+                    .allMatch(timeMs -> timeMs >= fromMs && timeMs <= toMs);
+        }
+        assertThat(tradeTimes(scenario)).isNotEmpty();
     }
 
     @Test

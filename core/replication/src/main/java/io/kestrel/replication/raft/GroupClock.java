@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -36,6 +37,9 @@ final class GroupClock {
     private long nextAskMs;
     private long offsetMs;
     private long stampedMs;
+
+    /** The offset that a majority's clocks last gave. */
+    private OptionalLong agreedOffsetMs = OptionalLong.empty();
 
     /** The log's last entry, and when this node first saw it. */
     private long seenIndex;
@@ -66,13 +70,13 @@ final class GroupClock {
         peers.tell(name, new PeerMessage.AskTime(nowMs()));
     }
 
-    /** The peer read its clock at some moment of the round trip. Of those, take the one that fits this node's best. */
+    /** The peer read its clock at some moment of the round trip. Of those, take the one that fits best what was expected. */
     void onTime(String from, PeerMessage.Time time) {
         long nowMs = nowMs();
         if (nowMs - time.askedMs() <= TOLERANCE_MS || !readings.containsKey(from)) {
             long leastMs = time.epochMillis() - nowMs;
             long mostMs = time.epochMillis() - time.askedMs();
-            readings.put(from, new Reading(Math.max(leastMs, Math.min(mostMs, ownOffsetMs())), nowMs));
+            readings.put(from, new Reading(Math.max(leastMs, Math.min(mostMs, expectedOffsetMs())), nowMs));
             agree(nowMs);
         }
     }
@@ -122,6 +126,14 @@ final class GroupClock {
         offsetMs = Collections.min(
                 offsetsMs.subList(spare, offsetsMs.size() - spare),
                 Comparator.comparingLong(candidateMs -> Math.abs(candidateMs - logOffsetMs)));
+        agreedOffsetMs = OptionalLong.of(offsetMs);
+    }
+
+    /** This node's clock, unless that differs from the group's. A late answer would otherwise be a second vote for it. */
+    private long expectedOffsetMs() {
+        long ownMs = ownOffsetMs();
+        long agreedMs = agreedOffsetMs.orElse(ownMs);
+        return Math.abs(ownMs - agreedMs) <= TOLERANCE_MS ? ownMs : agreedMs;
     }
 
     private List<Long> sortedOffsetsMs() {
