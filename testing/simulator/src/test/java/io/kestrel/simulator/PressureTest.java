@@ -80,6 +80,20 @@ class PressureTest {
     }
 
     @Test
+    void aDeadMemberHasNoRoomEither() {
+        List<SimReplica> followers = scenario.peersOf(first);
+        followers.get(0).host().crash();
+        followers.get(1).host().disk().setNearlyFull(true);
+
+        scenario.awaitLog(first, VENUE_IS + "FULL");
+
+        followers.get(0).host().start();
+        scenario.awaitLog(first, VENUE_IS + "NONE");
+        followers.get(1).host().disk().setNearlyFull(false);
+        scenario.healAndAudit();
+    }
+
+    @Test
     void aChangeOfLeaderDoesNotCloseAHealthyVenue() {
         for (String group : List.of("oms-1", "matching-1", "bus-1")) {
             SimReplica old = scenario.awaitLeader(group);

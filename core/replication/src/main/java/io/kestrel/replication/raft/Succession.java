@@ -149,13 +149,15 @@ final class Succession {
     /** What the disks allow: those of a majority, and this node's own unless a follower with more room can lead. */
     Pressure diskPressure() {
         Pressure own = candidacy.ownDiskPressure();
+        long majorityHeardNs = majorityHeardNs();
         for (Pressure level : Pressure.values()) {
             int members = own.compareTo(level) <= 0 ? 1 : 0;
             boolean led = members > 0;
             for (Progress follower : followers) {
                 // One that has not told this leader may have been stopped by a full disk. One that answers is about to.
                 boolean heard = !follower.fitness.equals(PeerMessage.Fitness.UNKNOWN) || isHealthy(follower);
-                if (heard && follower.fitness.disk().compareTo(level) <= 0) {
+                boolean gone = majorityHeardNs - follower.heardNs > 3 * timeoutNs;
+                if (heard && !gone && follower.fitness.disk().compareTo(level) <= 0) {
                     members++;
                     led = led || isHealthy(follower);
                 }
@@ -165,6 +167,21 @@ final class Succession {
             }
         }
         return Pressure.FULL;
+    }
+
+    /** When a majority was last heard. Silence is measured against this, so that the leader's own pause counts against nobody. */
+    private long majorityHeardNs() {
+        long latestNs = electedNs;
+        for (Progress follower : followers) {
+            int members = 1;
+            for (Progress other : followers) {
+                members += other.heardNs - follower.heardNs >= 0 ? 1 : 0;
+            }
+            if (members >= history.membership.majority() && follower.heardNs - latestNs > 0) {
+                latestNs = follower.heardNs;
+            }
+        }
+        return latestNs;
     }
 
     private void giveWay(long nowNs) {
