@@ -156,7 +156,7 @@ final class Succession {
             for (Progress follower : followers) {
                 // One that has not told this leader may have been stopped by a full disk. One that answers is about to.
                 boolean heard = !follower.fitness.equals(PeerMessage.Fitness.UNKNOWN) || isHealthy(follower);
-                boolean gone = majorityHeardNs - follower.heardNs > 3 * timeoutNs;
+                boolean gone = majorityHeardNs - follower.heardNs > timeoutNs;
                 if (heard && !gone && follower.fitness.disk().compareTo(level) <= 0) {
                     members++;
                     led = led || isHealthy(follower);
