@@ -29,7 +29,7 @@ public final class Simulation {
     /** Beyond this, orders expire, accounts are watched, and trades are busted, mostly across two groups. */
     static final long LAST_UNWATCHED_SEED = 1_000_000;
 
-    /** Beyond this, single lanes hang. */
+    /** Beyond this, single lanes hang, and links narrow. */
     static final long LAST_WHOLE_FAULTS_SEED = 50_000_000;
 
     private static final int MOST_UNANSWERED = 200;

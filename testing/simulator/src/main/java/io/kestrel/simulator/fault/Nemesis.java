@@ -16,7 +16,7 @@ public final class Nemesis {
     private final List<Runnable> mix = new ArrayList<>();
     private final long meanGapNs;
 
-    /** {@code partial} adds the faults that strike one thread of a node, and leave the others working. */
+    /** {@code partial} adds the faults that hang one thread of a node, or narrow its links. */
     public Nemesis(Exchange exchange, boolean partial) {
         this.exchange = exchange;
         world = exchange.world();
@@ -48,6 +48,7 @@ public final class Nemesis {
         maybe(operations::handOver, operations::stop, operations::takeSnapshot);
         if (partial) {
             mix.add(processes::hangLane);
+            mix.add(network::narrowLinks);
         }
         if (changesMembers) {
             mix.addAll(Collections.nCopies(4, operations::changeMembers));

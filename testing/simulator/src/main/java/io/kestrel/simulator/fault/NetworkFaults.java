@@ -43,6 +43,17 @@ record NetworkFaults(World world, Targets targets, Episodes episodes) {
         }
     }
 
+    /** What a replica's peers send it takes its time. */
+    void narrowLinks() {
+        Group group = targets.group();
+        SimHost to = world.pick(group.hosts());
+        long bytesPerSecond = world.spread(10_000, 1_000_000);
+        for (SimHost from : group.hosts()) {
+            world.network().narrow(from, to, bytesPerSecond);
+            episodes.endLater(() -> world.network().narrow(from, to, 0));
+        }
+    }
+
     void stallLinks() {
         someLinks().forEach(link -> link.stall(episodes.drawDurationNs()));
     }

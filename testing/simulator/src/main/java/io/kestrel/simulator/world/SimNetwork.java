@@ -17,6 +17,7 @@ public final class SimNetwork {
     private final Set<Route> cuts = new HashSet<>();
     private final Set<SimHost> blockedPorts = new HashSet<>();
     private final Map<Route, Long> lastingDelaysNs = new HashMap<>();
+    private final Map<Route, Long> bytesPerSecond = new HashMap<>();
     private long longestDelayNs = 300 * World.MICROS;
     private double hiccupChance;
     private double lingerChance;
@@ -39,6 +40,17 @@ public final class SimNetwork {
 
     public long lastingDelayNs(SimHost from, SimHost to) {
         return lastingDelaysNs.isEmpty() ? 0 : lastingDelaysNs.getOrDefault(new Route(from, to), 0L);
+    }
+
+    /** From now on, each link carries only so much a second from one host to another; or any amount, for 0. */
+    public void narrow(SimHost from, SimHost to, long newBytesPerSecond) {
+        from.note("sends " + (newBytesPerSecond == 0 ? "any" : newBytesPerSecond) + " bytes a second to " + to);
+        bytesPerSecond.put(new Route(from, to), newBytesPerSecond);
+    }
+
+    long sendingNs(SimHost from, SimHost to, int bytes) {
+        long rate = bytesPerSecond.isEmpty() ? 0 : bytesPerSecond.getOrDefault(new Route(from, to), 0L);
+        return rate == 0 ? 0 : bytes * World.SECONDS / rate;
     }
 
     /** Sets how often what a link still holds when it is closed arrives up to seconds later, as TCP's retransmissions do. */

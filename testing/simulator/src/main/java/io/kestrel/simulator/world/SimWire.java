@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 final class SimWire {
     private static final long LONGEST_RETRY_NS = 20 * World.MILLIS;
 
-    private record Packet(long dueNs, int bytes, Runnable arrival) {}
+    private record Packet(long dueNs, long sendingNs, int bytes, Runnable arrival) {}
 
     private final World world;
     private final SimHost from;
@@ -18,6 +18,7 @@ final class SimWire {
     private boolean severed;
     private boolean readsPaused;
     private long stalledUntilNs;
+    private long busyUntilNs;
     private long undeliveredBytes;
 
     SimWire(World world, SimHost from, SimHost to, SimHost server) {
@@ -28,10 +29,12 @@ final class SimWire {
     }
 
     void carry(long drawnNs, int bytes, Runnable arrival) {
-        long delayNs = drawnNs + world.network().lastingDelayNs(from, to);
+        long sendingNs = world.network().sendingNs(from, to, bytes);
+        busyUntilNs = Math.max(busyUntilNs, world.nowNs()) + sendingNs;
+        long delayNs = busyUntilNs - world.nowNs() + drawnNs + world.network().lastingDelayNs(from, to);
         undeliveredBytes += bytes;
         if (!severed) {
-            packets.add(new Packet(world.nowNs() + delayNs, bytes, arrival));
+            packets.add(new Packet(world.nowNs() + delayNs, sendingNs, bytes, arrival));
             if (!pumping) {
                 pumping = true;
                 world.after(delayNs, pump);
@@ -41,6 +44,15 @@ final class SimWire {
 
     long undeliveredBytes() {
         return undeliveredBytes;
+    }
+
+    int arrivingBytes() {
+        Packet next = packets.peek();
+        if (next == null || next.sendingNs() == 0 || isHeld()) {
+            return 0;
+        }
+        long leftNs = Math.max(0, Math.min(next.sendingNs(), next.dueNs() - world.nowNs()));
+        return (int) (next.bytes() * (next.sendingNs() - leftNs) / next.sendingNs());
     }
 
     void pauseReads(boolean paused) {
@@ -63,12 +75,16 @@ final class SimWire {
         severed = true;
     }
 
-    private void pump() {
-        if (world.nowNs() < stalledUntilNs
+    private boolean isHeld() {
+        return world.nowNs() < stalledUntilNs
                 || readsPaused
                 || to.isPaused()
                 || world.network().isPortBlocked(server)
-                || world.network().isCut(from, to)) {
+                || world.network().isCut(from, to);
+    }
+
+    private void pump() {
+        if (isHeld()) {
             world.after(world.random().nextLong(World.MILLIS, LONGEST_RETRY_NS), pump);
             return;
         }
