@@ -34,6 +34,11 @@ public interface Link {
         return queuedBytes();
     }
 
+    /** How much of the next frame has arrived. While this changes the peer is not silent, however narrow the link. */
+    default int arrivingBytes() {
+        return 0;
+    }
+
     /** Stops or resumes reading the socket. Frames that were already read may still arrive. */
     void pauseReads(boolean paused);
 

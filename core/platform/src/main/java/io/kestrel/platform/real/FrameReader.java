@@ -40,6 +40,10 @@ abstract class FrameReader {
         }
     }
 
+    final int partialBytes() {
+        return partial == null ? 0 : partial.writerIndex();
+    }
+
     final void dropPartialFrame() {
         if (partial != null) {
             partial.release();

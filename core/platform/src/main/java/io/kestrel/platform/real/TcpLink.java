@@ -130,6 +130,11 @@ final class TcpLink extends FrameReader implements Link, SocketBytes.Owner, Reti
     }
 
     @Override
+    public int arrivingBytes() {
+        return partialBytes();
+    }
+
+    @Override
     public void pauseReads(boolean paused) {
         if (open) {
             requireNonNull(wire).pauseReads(paused);

@@ -3,6 +3,7 @@ package io.kestrel.replication.raft;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Trickle;
 import io.kestrel.protocol.Member;
 import io.kestrel.replication.ReplicaSettings;
 import io.kestrel.replication.digest.Agreement;
@@ -27,6 +28,7 @@ final class Follower implements Role {
     private final Store store;
     private final Log log;
     private final LogEntry entry = new LogEntry();
+    private final Trickle trickle = new Trickle();
     private String leader = "";
     private @Nullable Link link;
     private long heardNs;
@@ -147,10 +149,15 @@ final class Follower implements Role {
         if (link != null && nowNs - nextAskNs >= 0) {
             nextAskNs = nowNs + 2 * settings.heartbeatNs();
             peers.tell(leader, new PeerMessage.StillLeading(store.term(), false));
+            // Heartbeats wait behind a long frame. Without an answer the leader would give up the link, and the log.
+            if (trickle.hasMoved(link)) {
+                ackDue = true;
+                installer.onProgress(nowNs);
+            }
         }
         if (nowNs - campaignNs >= 0) {
             // A long fetch meets many short silences. It lacks committed entries, so this node could not win meanwhile.
-            if (roles.isForced() || installer.unofferedNs(nowNs) > 2 * settings.stuckDiskNs()) {
+            if (roles.isForced() || installer.idleNs(nowNs) > 2 * settings.stuckDiskNs()) {
                 installer.abandon();
             }
             if (candidacy.shouldStand(nowNs)) {

@@ -27,7 +27,7 @@ final class Installer {
     private Snapshots.@Nullable Partial partial;
     private @Nullable Link source;
     private long id;
-    private long offeredNs;
+    private long movedNs;
     private long askedBytes;
 
     /** Set from when the snapshot is in memory until it is valid on disk. The log is behind the state meanwhile. */
@@ -86,7 +86,7 @@ final class Installer {
     }
 
     void onOffer(Link link, long offeredId) {
-        offeredNs = platform.nanoTime();
+        movedNs = platform.nanoTime();
         if (restored != null) {
             return;
         }
@@ -122,9 +122,13 @@ final class Installer {
         }
     }
 
-    /** How long ago a leader last offered a snapshot. */
-    long unofferedNs(long nowNs) {
-        return nowNs - offeredNs;
+    void onProgress(long nowNs) {
+        movedNs = nowNs;
+    }
+
+    /** How long ago a leader last offered a snapshot, or sent any of one. */
+    long idleNs(long nowNs) {
+        return nowNs - movedNs;
     }
 
     /** Gives up a fetch whose leader is gone or no longer offers it. One that is already in memory must finish. */
@@ -172,6 +176,7 @@ final class Installer {
                 || piece.offset() != file.size()) {
             return;
         }
+        movedNs = platform.nanoTime();
         if (piece.gone()) {
             abandon();
         } else if (piece.bytes().capacity() == 0) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Trickle;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Hole;
 import io.kestrel.protocol.Member;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Repairer implements Link.Listener {
     private static final long RETRY_NS = 10_000_000;
     private static final long SILENT_NS = 1_000_000_000;
+    private static final long LONGEST_SILENT_NS = 16 * SILENT_NS;
     private static final long SCRUB_NS = 500_000_000;
 
     private final Platform platform;
@@ -27,6 +29,12 @@ public final class Repairer implements Link.Listener {
     private final Buffers buffers;
     private final Supplier<List<Member>> peers;
     private final Map<String, Long> scrubbedIds = new HashMap<>();
+    private final Trickle trickle = new Trickle();
+    /** Doubles with each peer that stays silent, so that even a distant one with a slow disk has time to answer. */
+    private long patienceNs = SILENT_NS;
+    /** How many fetches in a row have found their first message trimmed. */
+    private int overtaken;
+
     private int turn;
     private long nextNs;
     private long nextScrubNs;
@@ -54,7 +62,10 @@ public final class Repairer implements Link.Listener {
         if (unsynced == 0 && nowNs - nextNs >= 0) {
             if (link == null) {
                 start(nowNs);
+            } else if (trickle.hasMoved(link)) {
+                nextNs = nowNs + patienceNs;
             } else {
+                patienceNs = Math.min(2 * patienceNs, LONGEST_SILENT_NS);
                 finish();
             }
         }
@@ -70,13 +81,17 @@ public final class Repairer implements Link.Listener {
         List<MessageBuffer> damaged =
                 buffers.all().stream().filter(each -> each.firstHole() != null).toList();
         List<Member> members = damaged.isEmpty() ? List.of() : peers.get();
-        if (!members.isEmpty()) {
+        if (members.isEmpty()) {
+            patienceNs = SILENT_NS;
+            overtaken = 0;
+        } else {
             buffer = damaged.get(platform.random().nextInt(damaged.size()));
             Hole hole = requireNonNull(buffer.firstHole());
-            fetchedId = hole.afterId();
+            // Over a long link the trim passes a hole's start before the question arrives. The later half has time.
+            fetchedId = overtaken < 2 ? hole.afterId() : hole.afterId() + (hole.lastId() - hole.afterId()) / 2;
             lastId = hole.lastId();
             fetchedBytes = 0;
-            nextNs = nowNs + SILENT_NS;
+            nextNs = nowNs + patienceNs;
             link = platform.network()
                     .connect(members.get(Math.floorMod(turn, members.size())).address(), key, this);
         }
@@ -115,6 +130,7 @@ public final class Repairer implements Link.Listener {
             fetchedId = messages.block().last().id();
             fetchedBytes += messages.block().messages().capacity();
             long throughBytes = fetchedBytes;
+            overtaken = 0;
             unsynced++;
             target.fill(messages.block(), () -> onSynced(target, throughBytes));
             if (fetchedId < lastId) {
@@ -123,6 +139,7 @@ public final class Repairer implements Link.Listener {
         } else if (message instanceof NodeMessage.Unavailable absent) {
             // A peer applies only committed trims, so nobody needs what it has trimmed.
             target.onPeerTrimmed(absent.trimmedId());
+            overtaken = absent.trimmedId() > fetchedId ? overtaken + 1 : 0;
         }
         finish();
     }
@@ -130,7 +147,7 @@ public final class Repairer implements Link.Listener {
     private void onSynced(MessageBuffer target, long throughBytes) {
         unsynced--;
         if (link != null) {
-            nextNs = platform.nanoTime() + SILENT_NS;
+            nextNs = platform.nanoTime() + patienceNs;
             link.send(NodeMessage.CODEC.encode(new NodeMessage.Credit(1, throughBytes)));
         } else if (unsynced == 0 && fetchedId == lastId) {
             platform.log("fetched " + target.name() + " through " + lastId + " from a peer");

@@ -146,6 +146,11 @@ public final class SimLink implements Link {
     }
 
     @Override
+    public int arrivingBytes() {
+        return in.arrivingBytes();
+    }
+
+    @Override
     public void pauseReads(boolean paused) {
         in.pauseReads(paused && state != State.CLOSED);
     }
