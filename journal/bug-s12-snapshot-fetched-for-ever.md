@@ -38,3 +38,18 @@ The disk now sticks as the fetch begins, and the test checks that the fetch neve
 Until [commits were timed differently](log-agent.md), random seed 2056 showed the case with far more output than state: a member of the bus installs one snapshot after another while a guest's streams grow, and does not catch up in the time allowed.
 It passes now by the luck of its draws, and the cause is still there. So `MuchOutputTest` stages that case, and is expected to fail. Keeping log for the output too is a small change, but order management
 always holds 1 GiB of reports. Beside any slow follower, its leader could then have that much more to replay.
+
+## The other two cases
+
+**Memory.** Log that is older than four times `snapshot_every_bytes` is now read through a mapping of its file, which the kernel can take back. So there is still one way of sending entries, and the allowance no longer depends on memory.
+A file is compared with the memory before that is freed, and a damaged one stays in memory. A restart maps the same segments, or the leader could not have come back.
+
+**Output.** The allowance is the snapshot and the untrimmed output together, at their largest during the fetch. The objection above was the leader's replay. So it now puts off snapshots only until the follower has loaded the last,
+and for the long part, the output, only keeps the log. A follower that merely lags holds up no snapshot either. A new leader keeps the log for a snapshot that its predecessor sent.
+
+**What is left.** A leader whose disk has no room for two more snapshots still gives up, for the reason above, unless it can hand over to a member with room. A bad sector under a mapped segment stops the node.
+
+**Cost.** Beside a fetching follower the leader's disk holds up to the untrimmed output's size in more log, and its loop may wait for the disk while it sends the old part. Each turn checks one more segment's age.
+
+**Tests.** `itEndsAlsoIfTheLeaderHasNoMemoryToSpare` and `theLeaderKeepsItsLogUntilTheFetchEnds` pass unmarked. New are `MuchOutputTest.itTakesSnapshotsAgainOnceOnlyOutputIsLeftToFetch`,
+and `StoreTest.aLongLogIsReadFromItsFilesAlsoAfterARestart` and `aSegmentWhoseFileIsDamagedStaysInMemory` on real files.

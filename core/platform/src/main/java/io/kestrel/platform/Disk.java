@@ -85,6 +85,16 @@ public interface Disk {
         /** Fills what remains of {@code into}, stopping early only at the end of the file. */
         void read(long position, ByteBuffer into) throws IOException;
 
+        /**
+         * The file's first bytes, for reading, in memory that the system may take back and read again. They outlast the
+         * closing of the file, but must not be read once it has been changed or deleted.
+         */
+        default ByteBuffer map(int bytes) throws IOException {
+            ByteBuffer copy = ByteBuffer.allocate(bytes);
+            read(0, copy);
+            return copy.flip();
+        }
+
         /** Writes all that remains of {@code from}. */
         void write(long position, ByteBuffer from) throws IOException;
 

@@ -40,6 +40,11 @@ public record ReplicaSettings(
         return Math.max(20 * electionTimeoutNs, 2_000_000_000L);
     }
 
+    /** So much of the log's end stays in the process's own memory. */
+    public long residentLogBytes() {
+        return 4 * snapshotEveryBytes;
+    }
+
     /** Stamped on this node's own files. */
     public String nodeStamp() {
         return name + " of cluster " + cluster;

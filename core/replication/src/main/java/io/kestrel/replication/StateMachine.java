@@ -39,6 +39,11 @@ public interface StateMachine {
         return false;
     }
 
+    /** The untrimmed output, which a peer must fetch along with a snapshot. */
+    default long heldOutputBytes() {
+        return 0;
+    }
+
     /** Makes known what has been applied since the last call. Until then, applying has no effect outside the machine. */
     void deliver();
 

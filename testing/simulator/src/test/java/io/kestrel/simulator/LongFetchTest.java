@@ -8,7 +8,6 @@ import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -80,19 +79,14 @@ class LongFetchTest {
                 .hasSize(1);
     }
 
-    /** The log is in memory, so this leader cannot keep it for as long as the fetch takes. */
+    /** This leader has no memory in which to keep the log for as long as the fetch takes. */
     @Test
     void itEndsAlsoIfTheLeaderHasNoMemoryToSpare() {
         leader.limitMemory(5_000_000);
 
         long appliedIndex = appliedUnderLoad();
 
-        KnownBug.expectFailure(
-                "S12",
-                "has applied 0",
-                () -> assertThat(appliedIndex)
-                        .as("the follower has applied %d", appliedIndex)
-                        .isPositive());
+        assertThat(appliedIndex).isPositive();
     }
 
     @Test

@@ -6,7 +6,6 @@ import io.kestrel.config.Tuning;
 import io.kestrel.simulator.exchange.ExchangeSize;
 import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimDisk;
-import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A follower with a slow disk must fetch a small snapshot and far more output. */
@@ -33,11 +32,29 @@ class MuchOutputTest {
 
         scenario.trade(4_000);
 
-        KnownBug.expectFailure(
-                "S12",
-                "the snapshot that is being fetched",
-                () -> assertThat(scenario.statusOf(leader).snapshotIndex())
-                        .as("the snapshot that is being fetched")
-                        .isEqualTo(snapshotIndex));
+        assertThat(scenario.statusOf(leader).snapshotIndex()).isEqualTo(snapshotIndex);
+    }
+
+    @Test
+    void itTakesSnapshotsAgainOnceOnlyOutputIsLeftToFetch() {
+        scenario.replaceDisk(empty, SimDisk.Backup.EMPTY);
+        scenario.waitSeconds(9);
+        scenario.trade(10_000);
+        scenario.snapshot(leader);
+        long snapshotIndex = scenario.statusOf(leader).snapshotIndex();
+        empty.host().disk().setHung("segment-writer", true);
+        empty.host().start();
+        scenario.exchange.await("it has loaded the snapshot", () -> empty.status()
+                .filter(status -> status.appliedIndex() > 0)
+                .isPresent());
+
+        scenario.trade(3_000);
+        assertThat(scenario.statusOf(leader).snapshotIndex()).isGreaterThan(snapshotIndex);
+        empty.host().disk().setHung("segment-writer", false);
+
+        scenario.awaitLog(empty, "readmitted");
+        assertThat(scenario.logOf(empty))
+                .filteredOn(line -> line.startsWith("installed a snapshot"))
+                .hasSize(1);
     }
 }

@@ -7,7 +7,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The entries since the last compaction, all in memory. Files are only ever appended to: cutting the log starts a new
+ * The entries since the last compaction, in memory or mapped into it. Files are only ever appended to: cutting the log starts a new
  * segment, whose header overrules the older entries in one atomic write.
  */
 public final class Log {
@@ -18,6 +18,7 @@ public final class Log {
     private final RandomGenerator random;
     private final List<Segment> segments = new ArrayList<>();
     private final LogEntry cursor = new LogEntry();
+    private final Spill spill;
     private int stubs;
     private long nextSerial;
     private long flushingSerial;
@@ -35,6 +36,7 @@ public final class Log {
             long baseTerm) {
         this.owner = owner;
         this.slots = slots;
+        this.spill = new Spill(slots);
         this.random = random;
         this.nextSerial = nextSerial;
         this.baseIndex = baseIndex;
@@ -170,6 +172,27 @@ public final class Log {
             stubs -= freed.isStub() ? 1 : 0;
             slots.recycle(freed.slot);
         }
+    }
+
+    /** Leaves only about so many of the last bytes in this process's own memory. No other thread may be reading. */
+    void spill(long syncedSerial, long residentBytes) {
+        spill.finish(segments.get(0).header.serial());
+        for (int i = 0; segments.get(i).header.serial() < syncedSerial; i++) {
+            if (endPosition() - segments.get(i + 1).startPosition < residentBytes) {
+                return;
+            }
+            if (spill.wants(segments.get(i))) {
+                spill.begin(segments.get(i));
+            }
+        }
+    }
+
+    /** How much of the process's own memory the entries take. */
+    long residentBytes() {
+        return segments.stream()
+                .filter(segment -> !segment.slot.mapped())
+                .mapToLong(segment -> segment.filled)
+                .sum();
     }
 
     /** The segments with bytes that the disk has not been given, oldest first. */

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Reads the log that follows a snapshot, cuts a torn tail, and notices damage. */
@@ -46,7 +47,7 @@ public final class LogLoader {
                 reusable.add(next.file);
             } else if (i == first || holds(next.header.prevIndex(), next.header.prevTerm())) {
                 segments.forEach(earlier -> earlier.cutAfter(next.header.prevIndex()));
-                read(next);
+                read(next, (found.size() - 2L - i) * settings.segmentBytes() > settings.residentLogBytes());
             } else {
                 // A header is written only after every earlier segment is synced, so this is no torn tail.
                 damage = "the entries before " + (next.header.prevIndex() + 1) + " are damaged or missing";
@@ -83,7 +84,7 @@ public final class LogLoader {
         return found;
     }
 
-    private void read(Found found) throws IOException {
+    private void read(Found found, boolean spilled) throws IOException {
         try (Disk.File file = disk.open(found.file)) {
             // After a process crash the page cache may show entries that never reached the disk.
             file.sync();
@@ -97,6 +98,9 @@ public final class LogLoader {
                 segment.extend(entry.size());
             }
             segment.flushed = segment.end();
+            if (spilled) {
+                BufferUtil.free(segment.spillTo(file.map(memory.capacity())));
+            }
             segments.add(segment);
         }
     }

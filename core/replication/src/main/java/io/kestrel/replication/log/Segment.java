@@ -12,16 +12,21 @@ public final class Segment {
     /** Files are reused under their old names, so {@code serial} orders them. Entries follow {@code prevIndex}. */
     public record Header(String owner, long serial, int salt, long prevIndex, long prevTerm) {}
 
-    /** A file and the memory that mirrors it. */
-    record Slot(String file, ByteBuffer memory) {}
+    /** A file and the memory that mirrors it, which may be a mapping of the file. */
+    record Slot(String file, ByteBuffer memory, boolean mapped) {
+        Slot(String file, ByteBuffer memory) {
+            this(file, memory, false);
+        }
+    }
 
     final Header header;
-    final Slot slot;
+    Slot slot;
     final UnsafeBuffer bytes;
 
     /** Where each live entry starts, then where the last one ends. */
     private final IntArrayList bounds = new IntArrayList();
 
+    private final int capacity;
     /** The size of the log before this segment, counted from any fixed point. */
     long startPosition;
 
@@ -35,6 +40,7 @@ public final class Segment {
         this.header = header;
         this.slot = slot;
         this.bytes = new UnsafeBuffer(slot.memory());
+        this.capacity = bytes.capacity();
         bounds.addInt(HEADER_BYTES);
     }
 
@@ -57,7 +63,15 @@ public final class Segment {
 
     /** Whether hardly any of its file has been written. */
     boolean isStub() {
-        return filled - HEADER_BYTES < bytes.capacity() / 8;
+        return filled - HEADER_BYTES < capacity / 8;
+    }
+
+    /** Reads from a mapping of its file from now on. Returns the memory that it no longer uses. */
+    ByteBuffer spillTo(ByteBuffer mapping) {
+        ByteBuffer memory = slot.memory();
+        slot = new Slot(slot.file(), mapping, true);
+        bytes.wrap(mapping);
+        return memory;
     }
 
     void extend(int entryBytes) {

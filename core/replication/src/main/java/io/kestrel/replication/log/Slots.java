@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
@@ -83,13 +85,30 @@ public final class Slots {
     }
 
     void recycle(Segment.Slot slot) {
-        if (free.size() < mostFree) {
+        if (free.size() < mostFree && !slot.mapped()) {
             free.addLast(slot);
         } else {
             delete(slot.file());
-            // The collector seldom looks at a buffer that has lived this long.
-            worker.run(() -> BufferUtil.free(slot.memory()), () -> {});
+            release(slot.memory());
         }
+    }
+
+    /** The collector seldom looks at a buffer that has lived this long. */
+    void release(ByteBuffer memory) {
+        worker.run(() -> BufferUtil.free(memory), () -> {});
+    }
+
+    /** Maps a synced slot's first bytes. It gives nothing if the file has been damaged, since memory then has the only copy. */
+    void map(Segment.Slot slot, int bytes, Consumer<Optional<ByteBuffer>> done) {
+        worker.call(
+                () -> {
+                    try (Disk.File file = disk.open(slot.file())) {
+                        return Optional.of(file.map(bytes)).filter(slot.memory().slice(0, bytes)::equals);
+                    } catch (IOException damaged) {
+                        return Optional.<ByteBuffer>empty();
+                    }
+                },
+                done);
     }
 
     /** Takes over a file that the loaded log does not need. */

@@ -171,6 +171,11 @@ public final class Store {
         log.compactThrough(Math.min(index, syncedIndex), syncedSerial, keptBytes);
     }
 
+    /** Has what is older than so many bytes of log read from its files. No other thread may be reading the log. */
+    public void spill(long residentBytes) {
+        log.spill(syncedSerial, residentBytes);
+    }
+
     /** Whether only entries are on their way to the disk, and nothing else has got there since the last {@link #flush}. */
     public boolean isRoutine() {
         return !ranActions && waiting.isEmpty() && ballot.equals(syncedBallot);

@@ -95,6 +95,10 @@ final class Applier {
         return machine.startedRules();
     }
 
+    long heldOutputBytes() {
+        return machine.heldOutputBytes();
+    }
+
     long appliedTimeMs() {
         return timeMs;
     }

@@ -26,7 +26,7 @@ final class Compactor {
     private long dueAfterBytes;
     private long dueAtSpentNs;
     private long heldUntilNs;
-    private long memoryBytes;
+    private long allowanceBytes;
     private long spareDiskBytes = Long.MAX_VALUE;
     private boolean wanted;
 
@@ -49,9 +49,7 @@ final class Compactor {
         drawThresholds();
     }
 
-    void setMemoryBytes(long bytes) {
-        memoryBytes = bytes;
-    }
+    
 
     void setSpareDiskBytes(long bytes) {
         spareDiskBytes = bytes;
@@ -67,8 +65,9 @@ final class Compactor {
         return !wanted && !snapshots.isBusy();
     }
 
-    /** {@code neededAfter} is the index after which a live follower still needs this node's log. */
-    void poll(long neededAfter, boolean hasLeader) {
+    
+    void poll(Role role, long nowNs, boolean hasLeader) {
+        long neededAfter = role.neededAfter(nowNs);
         long appliedIndex = applier.appliedIndex();
         if (applier.finishedIndex() < appliedIndex) {
             return;
@@ -77,14 +76,18 @@ final class Compactor {
         long snapshotIndex = snapshots.valid().index();
         long keptBytes = log.bytesAfter(log.baseIndex());
         boolean patient = keptBytes < 4 * everyBytes;
-        boolean keepsForFollowers = keptBytes < 4 * everyBytes + fetchAllowanceBytes();
+        // Trims may shrink the output during a fetch, but not the time that it has already taken.
+        allowanceBytes = neededAfter == Long.MAX_VALUE || patient || spareDiskBytes < 2 * snapshots.validBytes()
+                ? 0
+                : Math.max(allowanceBytes, fetchBytes());
+        boolean keepsForFollowers = keptBytes < 4 * everyBytes + allowanceBytes;
         boolean due = applier.cost.spentNs() >= dueAtSpentNs
                 || log.position(appliedIndex) - log.position(snapshotIndex) >= dueAfterBytes
                 || (log.isScattered() && appliedIndex > snapshotIndex);
         // A new snapshot would send a follower that is fetching the last one back to its start.
-        boolean awaited = keepsForFollowers && neededAfter <= snapshotIndex;
+        boolean awaited = keepsForFollowers && role.isFetchedFrom(nowNs);
         if (awaited) {
-            history.excuse(fetchAllowanceBytes());
+            history.excuse(allowanceBytes);
         }
         // At high rates a large state would otherwise be copied without a break, which slows every write to it.
         // So would it slow a node that is catching up.
@@ -112,19 +115,15 @@ final class Compactor {
         // However often it snapshots, every member keeps some log, so that a peer that was briefly away needs no copy.
         history.store.compactThrough(
                 keepsForFollowers ? Math.min(snapshotIndex, neededAfter) : snapshotIndex, everyBytes);
+        history.store.spill(settings.residentLogBytes());
     }
 
     /**
-     * A follower that can keep up at all fetches faster than the log grows, so the log grows by less than a snapshot's size
-     * meanwhile. It takes only the memory that is left by the state, and by the 9/8 of it that a snapshot can hold,
-     * and ends while the disk still has room for the next snapshot, which may be larger.
+     * A follower that can keep up at all fetches faster than the log grows, so meanwhile the log grows by less than it has
+     * to fetch. That much more is kept, while the disk still has room for the next snapshot, which may be larger.
      */
-    private long fetchAllowanceBytes() {
-        long bytes = snapshots.validBytes();
-        if (spareDiskBytes < 2 * bytes) {
-            return 0;
-        }
-        return memoryBytes == 0 ? bytes : Math.max(0, Math.min(bytes, memoryBytes - bytes * 17 / 8));
+    private long fetchBytes() {
+        return snapshots.validBytes() + applier.heldOutputBytes();
     }
 
     private boolean isHeld() {

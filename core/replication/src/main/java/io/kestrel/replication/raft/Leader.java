@@ -334,11 +334,20 @@ final class Leader implements Role {
         long needed = invitation == null ? Long.MAX_VALUE : invitation.progress.neededAfter();
         for (int i = 0; i < followers.size(); i++) {
             Progress follower = followers.get(i);
-            if (nowNs - follower.heardNs < settings.stuckDiskNs() * 4) {
+            if (follower.isWorthKeepingFor(nowNs)) {
                 needed = Math.min(needed, follower.neededAfter());
             }
         }
         return needed;
+    }
+
+    @Override
+    public boolean isFetchedFrom(long nowNs) {
+        boolean fetched = invitation != null && invitation.progress.isFetching();
+        for (int i = 0; i < followers.size(); i++) {
+            fetched |= followers.get(i).isWorthKeepingFor(nowNs) && followers.get(i).isFetching();
+        }
+        return fetched;
     }
 
     /**

@@ -53,6 +53,9 @@ final class Progress {
     private final Log log;
     private long sentIndex;
     private long attempt;
+    /** The snapshot that it has loaded, and whose output it is still fetching; or 0. */
+    private long restoredIndex;
+
     private long toldCommitIndex;
     private final UsualTime usual = new UsualTime();
 
@@ -138,7 +141,20 @@ final class Progress {
 
     /** The index after which it needs the leader's log. */
     long neededAfter() {
-        return needsSnapshot() ? history.snapshots.valid().index() : Math.max(syncedIndex, windowStart);
+        return hasLoadedSnapshot() ? restoredIndex : needsSnapshot() ? history.snapshots.valid().index() : Math.max(syncedIndex, windowStart);
+    }
+
+    boolean isWorthKeepingFor(long nowNs) {
+        return nowNs - heardNs < 4 * settings.stuckDiskNs();
+    }
+
+    boolean isFetching() {
+        return needsSnapshot() && !hasLoadedSnapshot();
+    }
+
+    /** Only one that this leader's log continues is of any use. It may be an earlier leader's. */
+    private boolean hasLoadedSnapshot() {
+        return restoredIndex > 0 && restoredIndex >= log.baseIndex();
     }
 
     void onAck(PeerMessage.Ack ack, long nowNs) {
@@ -149,6 +165,7 @@ final class Progress {
             reach = null;
         }
         standing = ack.follower();
+        restoredIndex = ack.restoredIndex();
         heardNs = nowNs;
         if (ack.sentNs() != 0) {
             stampNs = ack.sentNs();

@@ -127,10 +127,9 @@ public final class Replica implements Leadership {
         }
     }
 
-    /** Says how much memory the state may take, or 0 for any. A log that is kept for a follower uses what is spare of it. */
-    public void setMemoryBytes(long bytes) {
-        compactor.setMemoryBytes(bytes);
-    }
+    
+
+    public void setMemoryBytes(long bytes) {}
 
     /** Says how much of the disk can be filled before it counts as nearly full. */
     public void setSpareDiskBytes(long bytes) {
@@ -162,7 +161,7 @@ public final class Replica implements Leadership {
         }
         if (applier.isAtRest()) {
             if (!installer.isBusy()) {
-                compactor.poll(roles.current().neededAfter(nowNs), roles.hasLeader());
+                compactor.poll(roles.current(), nowNs, roles.hasLeader());
             }
             snapshots.poll();
         }

@@ -19,4 +19,9 @@ sealed interface Role permits Follower, Candidate, Leader {
     default long neededAfter(long nowNs) {
         return Long.MAX_VALUE;
     }
+
+    /** Whether some live follower is fetching this node's snapshot, and would have to start again after a new one. */
+    default boolean isFetchedFrom(long nowNs) {
+        return false;
+    }
 }

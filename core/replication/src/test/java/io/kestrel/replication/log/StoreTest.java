@@ -173,6 +173,40 @@ class StoreTest {
     }
 
     @Test
+    void aLongLogIsReadFromItsFilesAlsoAfterARestart() throws IOException {
+        append(1, 1_000, 100);
+        append(2, 1_000, 100);
+
+        spill();
+
+        for (Log log : List.of(store.log, open().log)) {
+            assertThat(log.residentBytes()).isLessThan(4L * SETTINGS.segmentBytes());
+            assertThat(LongStream.rangeClosed(1, 2_000)).allMatch(index -> log.termAt(index) == (index + 999) / 1_000);
+            Log.Slice first = log.sliceAfter(0, 1, 1);
+            assertThat(new LogEntry().wrap(first.entries(), 0).isIntact(first.salt())).isTrue();
+        }
+    }
+
+    @Test
+    void aSegmentWhoseFileIsDamagedStaysInMemory() throws IOException {
+        append(1, 1_000, 100);
+        damage(1);
+
+        spill();
+
+        Log.Slice first = store.log.sliceAfter(0, 1, 1);
+        assertThat(new LogEntry().wrap(first.entries(), 0).isIntact(first.salt())).isTrue();
+        assertThat(store.log.residentBytes()).isLessThan(4L * SETTINGS.segmentBytes());
+    }
+
+    private void spill() {
+        for (int turn = 0; turn < 100; turn++) {
+            store.spill(SETTINGS.segmentBytes());
+            platform.finishJobs();
+        }
+    }
+
+    @Test
     void anotherNodesFolderIsRefused() {
         ReplicaSettings other = new ReplicaSettings("cluster", "bus-1", "bus-1-b", List.of(), 1, 8192, 1, Map.of(), 1);
 

@@ -13,6 +13,7 @@ import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outboxes;
 import io.kestrel.stream.Positions;
 import io.kestrel.stream.buffer.Buffers;
+import io.kestrel.stream.buffer.MessageBuffer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -135,6 +136,11 @@ public final class MachineAdapter implements StateMachine {
     @Override
     public boolean isAheadOfDisk() {
         return buffers.isAheadOfDisk();
+    }
+
+    @Override
+    public long heldOutputBytes() {
+        return buffers.all().stream().mapToLong(MessageBuffer::heldBytes).sum();
     }
 
     @Override

@@ -201,6 +201,11 @@ public final class FileDisk implements Disk, Closeable {
         }
 
         @Override
+        public ByteBuffer map(int bytes) throws IOException {
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, Math.min(bytes, channel.size()));
+        }
+
+        @Override
         public void write(long position, ByteBuffer from) throws IOException {
             for (long at = position; from.hasRemaining(); ) {
                 int count = channel.write(nextPart(from), at);
