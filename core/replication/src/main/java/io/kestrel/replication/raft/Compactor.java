@@ -76,16 +76,17 @@ final class Compactor {
         long snapshotIndex = snapshots.valid().index();
         long keptBytes = log.bytesAfter(log.baseIndex());
         boolean patient = keptBytes < 4 * everyBytes;
-        // Trims may shrink the output during a fetch, but not the time that it has already taken.
-        allowanceBytes = neededAfter == Long.MAX_VALUE || patient || spareDiskBytes < 2 * snapshots.validBytes()
+        // It shrinks only once every follower is near, since neither a trim nor the end of a fetch makes up for its time.
+        long earnedBytes = log.bytesAfter(neededAfter) < 4 * everyBytes ? 0 : allowanceBytes;
+        allowanceBytes = patient || spareDiskBytes < 2 * snapshots.validBytes()
                 ? 0
-                : Math.max(allowanceBytes, fetchBytes());
+                : Math.max(earnedBytes, fetchBytes(role, nowNs));
         boolean keepsForFollowers = keptBytes < 4 * everyBytes + allowanceBytes;
         boolean due = applier.cost.spentNs() >= dueAtSpentNs
                 || log.position(appliedIndex) - log.position(snapshotIndex) >= dueAfterBytes
                 || (log.isScattered() && appliedIndex > snapshotIndex);
         // A new snapshot would send a follower that is fetching the last one back to its start.
-        boolean awaited = keepsForFollowers && role.isFetchedFrom(nowNs);
+        boolean awaited = keepsForFollowers && role.hasFollower(Progress::isFetching, nowNs);
         if (awaited) {
             history.excuse(allowanceBytes);
         }
@@ -122,8 +123,8 @@ final class Compactor {
      * A follower that can keep up at all fetches faster than the log grows, so meanwhile the log grows by less than it has
      * to fetch. That much more is kept, while the disk still has room for the next snapshot, which may be larger.
      */
-    private long fetchBytes() {
-        return snapshots.validBytes() + applier.heldOutputBytes();
+    private long fetchBytes(Role role, long nowNs) {
+        return snapshots.validBytes() + (role.hasFollower(Progress::isRebuilding, nowNs) ? applier.heldOutputBytes() : 0);
     }
 
     private boolean isHeld() {

@@ -342,12 +342,12 @@ final class Leader implements Role {
     }
 
     @Override
-    public boolean isFetchedFrom(long nowNs) {
-        boolean fetched = invitation != null && invitation.progress.isFetching();
+    public boolean hasFollower(Predicate<Progress> which, long nowNs) {
+        boolean found = invitation != null && which.test(invitation.progress);
         for (int i = 0; i < followers.size(); i++) {
-            fetched |= followers.get(i).isWorthKeepingFor(nowNs) && followers.get(i).isFetching();
+            found |= followers.get(i).isWorthKeepingFor(nowNs) && which.test(followers.get(i));
         }
-        return fetched;
+        return found;
     }
 
     /**

@@ -148,6 +148,11 @@ final class Progress {
         return nowNs - heardNs < 4 * settings.stuckDiskNs();
     }
 
+    /** Whether it has yet to get a snapshot, or the output that goes with one. */
+    boolean isRebuilding() {
+        return needsSnapshot() || hasLoadedSnapshot();
+    }
+
     boolean isFetching() {
         return needsSnapshot() && !hasLoadedSnapshot();
     }

@@ -1,5 +1,7 @@
 package io.kestrel.replication.raft;
 
+import java.util.function.Predicate;
+
 /** What a replica is doing in its current term. Each role holds only its own data. */
 sealed interface Role permits Follower, Candidate, Leader {
     void poll(long nowNs);
@@ -20,8 +22,8 @@ sealed interface Role permits Follower, Candidate, Leader {
         return Long.MAX_VALUE;
     }
 
-    /** Whether some live follower is fetching this node's snapshot, and would have to start again after a new one. */
-    default boolean isFetchedFrom(long nowNs) {
+    /** Whether this holds for any follower that this node keeps its log for. */
+    default boolean hasFollower(Predicate<Progress> which, long nowNs) {
         return false;
     }
 }

@@ -32,8 +32,8 @@ public final class Repairer implements Link.Listener {
     private final Trickle trickle = new Trickle();
     /** Doubles with each peer that stays silent, so that even a distant one with a slow disk has time to answer. */
     private long patienceNs = SILENT_NS;
-    /** How many fetches in a row have found their first message trimmed. */
-    private int overtaken;
+    /** By stream, how many fetches in a row have found their first message trimmed. */
+    private final Map<String, Integer> overtaken = new HashMap<>();
 
     private int turn;
     private long nextNs;
@@ -83,12 +83,12 @@ public final class Repairer implements Link.Listener {
         List<Member> members = damaged.isEmpty() ? List.of() : peers.get();
         if (members.isEmpty()) {
             patienceNs = SILENT_NS;
-            overtaken = 0;
+            overtaken.clear();
         } else {
             buffer = damaged.get(platform.random().nextInt(damaged.size()));
             Hole hole = requireNonNull(buffer.firstHole());
             // Over a long link the trim passes a hole's start before the question arrives. The later half has time.
-            fetchedId = overtaken < 2 ? hole.afterId() : hole.afterId() + (hole.lastId() - hole.afterId()) / 2;
+            fetchedId = overtaken.getOrDefault(buffer.name(), 0) < 2 ? hole.afterId() : hole.afterId() + (hole.lastId() - hole.afterId()) / 2;
             lastId = hole.lastId();
             fetchedBytes = 0;
             nextNs = nowNs + patienceNs;
@@ -130,7 +130,7 @@ public final class Repairer implements Link.Listener {
             fetchedId = messages.block().last().id();
             fetchedBytes += messages.block().messages().capacity();
             long throughBytes = fetchedBytes;
-            overtaken = 0;
+            overtaken.remove(target.name());
             unsynced++;
             target.fill(messages.block(), () -> onSynced(target, throughBytes));
             if (fetchedId < lastId) {
@@ -139,7 +139,9 @@ public final class Repairer implements Link.Listener {
         } else if (message instanceof NodeMessage.Unavailable absent) {
             // A peer applies only committed trims, so nobody needs what it has trimmed.
             target.onPeerTrimmed(absent.trimmedId());
-            overtaken = absent.trimmedId() > fetchedId ? overtaken + 1 : 0;
+            if (absent.trimmedId() > fetchedId) {
+                overtaken.merge(target.name(), 1, Integer::sum);
+            }
         }
         finish();
     }
