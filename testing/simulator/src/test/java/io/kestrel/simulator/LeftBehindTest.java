@@ -51,6 +51,9 @@ class LeftBehindTest {
             scenario.snapshot(leader);
             scenario.world.network().mendAll();
             scenario.awaitLog(behind, "installed a snapshot");
+            // Until the leader has heard of it, it keeps its log, and the next round would need no snapshot.
+            scenario.exchange.await(
+                    "it keeps up", () -> scenario.statusOf(leader).keepingUp().contains(behind.name()));
 
             assertThat(replaced.stateBytes()).isZero();
             assertThat(behind.host().disk().paths())
