@@ -41,7 +41,7 @@ always holds 1 GiB of reports. Beside any slow follower, its leader could then h
 
 ## The other two cases
 
-**Memory.** Log that is older than four times `snapshot_every_bytes` is now read through a mapping of its file, which the kernel can take back. So there is still one way of sending entries, and the allowance no longer depends on memory.
+**Memory.** Log that does not fit the memory which it had before is now read through a mapping of its file, which the kernel can take back. So there is still one way of sending entries, and the allowance no longer depends on memory.
 A file is compared with the memory before that is freed, and a damaged one stays in memory. A restart maps the same segments, or the leader could not have come back.
 
 **Output.** The allowance is the snapshot and the untrimmed output together, at their largest during the fetch. The objection above was the leader's replay. So it now puts off snapshots only until the follower has loaded the last,
@@ -50,6 +50,9 @@ and for the long part, the output, only keeps the log. A follower that merely la
 **What is left.** A leader whose disk has no room for two more snapshots still gives up, for the reason above, unless it can hand over to a member with room. A bad sector under a mapped segment stops the node.
 
 **Cost.** Beside a fetching follower the leader's disk holds up to the untrimmed output's size in more log, and its loop may wait for the disk while it sends the old part. Each turn checks one more segment's age.
+
+**What failed.** With the output's allowance for any follower that lagged, a leader kept log for one that was merely cut off. It is now earned only by a rebuild, and lasts until every follower is near.
+`LeftBehindTest` cut its follower off again before the leader had heard of the install, and so no longer got a second one. It now waits for that.
 
 **Tests.** `itEndsAlsoIfTheLeaderHasNoMemoryToSpare` and `theLeaderKeepsItsLogUntilTheFetchEnds` pass unmarked. New are `MuchOutputTest.itTakesSnapshotsAgainOnceOnlyOutputIsLeftToFetch`,
 and `StoreTest.aLongLogIsReadFromItsFilesAlsoAfterARestart` and `aSegmentWhoseFileIsDamagedStaysInMemory` on real files.

@@ -26,6 +26,7 @@ final class Compactor {
     private long dueAfterBytes;
     private long dueAtSpentNs;
     private long heldUntilNs;
+    private long memoryBytes;
     private long allowanceBytes;
     private long spareDiskBytes = Long.MAX_VALUE;
     private boolean wanted;
@@ -50,6 +51,10 @@ final class Compactor {
     }
 
     
+
+    void setMemoryBytes(long bytes) {
+        memoryBytes = bytes;
+    }
 
     void setSpareDiskBytes(long bytes) {
         spareDiskBytes = bytes;
@@ -116,7 +121,7 @@ final class Compactor {
         // However often it snapshots, every member keeps some log, so that a peer that was briefly away needs no copy.
         history.store.compactThrough(
                 keepsForFollowers ? Math.min(snapshotIndex, neededAfter) : snapshotIndex, everyBytes);
-        history.store.spill(settings.residentLogBytes());
+        history.store.spill(settings.residentLogBytes() + spareMemoryBytes());
     }
 
     /**
@@ -125,6 +130,12 @@ final class Compactor {
      */
     private long fetchBytes(Role role, long nowNs) {
         return snapshots.validBytes() + (role.hasFollower(Progress::isRebuilding, nowNs) ? applier.heldOutputBytes() : 0);
+    }
+
+    /** What is left by the state, and by the 9/8 of it that a snapshot can hold, up to the state's size. */
+    private long spareMemoryBytes() {
+        long bytes = snapshots.validBytes();
+        return memoryBytes == 0 ? bytes : Math.max(0, Math.min(bytes, memoryBytes - bytes * 17 / 8));
     }
 
     private boolean isHeld() {

@@ -129,7 +129,10 @@ public final class Replica implements Leadership {
 
     
 
-    public void setMemoryBytes(long bytes) {}
+    /** Says how much memory the state may take, or 0 for any. A log that is kept for a follower uses what is spare of it. */
+    public void setMemoryBytes(long bytes) {
+        compactor.setMemoryBytes(bytes);
+    }
 
     /** Says how much of the disk can be filled before it counts as nearly full. */
     public void setSpareDiskBytes(long bytes) {
