@@ -117,6 +117,7 @@ class DistantSiteTest {
 
     private static Sites standbyWith(String gateway) {
         var node = new NodeConfig(gateway, NodeConfig.GATEWAY, new Address(gateway, 1), Path.of(gateway));
-        return new Sites(List.of(), "standby", List.of(node), Map.of(), true);
+        var keeper = new NodeConfig("keeper", NodeConfig.KEEPER, new Address("keeper", 1), Path.of("keeper"));
+        return new Sites(List.of(), "standby", List.of(node), Map.of("standby", keeper), true);
     }
 }
