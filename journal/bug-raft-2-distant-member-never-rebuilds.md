@@ -14,6 +14,8 @@ Found by a model that tested replication, on real processes behind a delay line.
   It does not take those bytes for a sign that the sender still leads, since a deposed leader sends on the same link.
 - A fetch asked for the start of a hole, which a moving trim had passed by the time the question arrived. After two such refusals it asks for the later half first.
 
+`RecoveryTest.anEmptyDiskIsRefilledFromASnapshotBeforeItVotes` took about all of its 20 s on a slow disk, and passed or failed as other changes shifted its draws. Each fetched segment had a sync of the folder to itself. They now share one.
+
 **What is left.** A new leader offers its own snapshot, so an election still restarts a fetch that has not yet loaded one.
 
 **Cost.** A fetch that meets several silent peers turns to the next one later. Nothing on an order's path.

@@ -9,6 +9,7 @@ import io.kestrel.replication.log.Envelope;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,6 +38,8 @@ final class SegmentFiles {
     private ByteBuffer checked = ByteBuffer.allocate(0);
 
     private int unwrittenPages;
+    private boolean syncingFolder;
+    private final List<Runnable> awaitingFolder = new ArrayList<>();
 
     SegmentFiles(Platform platform, Disk dataFolder, String owner) throws IOException {
         this.disk = dataFolder.folder(FOLDER);
@@ -115,8 +118,23 @@ final class SegmentFiles {
         writer.run(() -> {}, done);
     }
 
+    /** Those who ask during one sync share the next, so that a fetch does not cost one for each segment. */
     void syncFolder(Runnable done) {
-        writer.run(disk::syncFolder, done);
+        awaitingFolder.add(done);
+        syncFolderIfAwaited();
+    }
+
+    private void syncFolderIfAwaited() {
+        if (!syncingFolder && !awaitingFolder.isEmpty()) {
+            List<Runnable> served = List.copyOf(awaitingFolder);
+            awaitingFolder.clear();
+            syncingFolder = true;
+            writer.run(disk::syncFolder, () -> {
+                syncingFolder = false;
+                served.forEach(Runnable::run);
+                syncFolderIfAwaited();
+            });
+        }
     }
 
     void delete(Page page) {
