@@ -44,9 +44,9 @@ class MuchOutputTest {
         long snapshotIndex = scenario.statusOf(leader).snapshotIndex();
         empty.host().disk().setHung("segment-writer", true);
         empty.host().start();
-        scenario.exchange.await("it has loaded the snapshot", () -> empty.status()
-                .filter(status -> status.appliedIndex() > 0)
-                .isPresent());
+        scenario.exchange.await(
+                "it has loaded the snapshot",
+                () -> empty.status().filter(status -> status.appliedIndex() > 0).isPresent());
 
         scenario.trade(3_000);
         assertThat(scenario.statusOf(leader).snapshotIndex()).isGreaterThan(snapshotIndex);

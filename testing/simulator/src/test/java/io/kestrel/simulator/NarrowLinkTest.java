@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 /** A member with an empty disk must fetch a snapshot and the reports that it lacks, over a poor link. */
 class NarrowLinkTest {
     private static final int KEPT_BYTES = 256 << 10;
-    private static final Tuning TUNING = new Tuning(100, 8 << 10, 32 << 10, 16 << 10, 32 << 10, 100, 1L << 30, KEPT_BYTES);
+    private static final Tuning TUNING =
+            new Tuning(100, 8 << 10, 32 << 10, 16 << 10, 32 << 10, 100, 1L << 30, KEPT_BYTES);
 
     private final Scenario scenario = new Scenario(new ExchangeSize(3, 1, 1, 1, TUNING));
     private final SimReplica leader = scenario.awaitLeader("oms-1");
@@ -23,7 +24,9 @@ class NarrowLinkTest {
     void framesThatTakeSecondsEachArrive() {
         rebuild(3_000, peer -> scenario.world.network().narrow(peer.host(), empty.host(), 12_000));
 
-        assertThat(scenario.world.runUntil(this::isRebuilt, 120 * World.SECONDS)).as("%s", scenario.logOf(empty)).isTrue();
+        assertThat(scenario.world.runUntil(this::isRebuilt, 120 * World.SECONDS))
+                .as("%s", scenario.logOf(empty))
+                .isTrue();
     }
 
     @Test

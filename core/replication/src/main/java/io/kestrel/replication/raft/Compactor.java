@@ -50,8 +50,6 @@ final class Compactor {
         drawThresholds();
     }
 
-    
-
     void setMemoryBytes(long bytes) {
         memoryBytes = bytes;
     }
@@ -70,7 +68,6 @@ final class Compactor {
         return !wanted && !snapshots.isBusy();
     }
 
-    
     void poll(Role role, long nowNs, boolean hasLeader) {
         long neededAfter = role.neededAfter(nowNs);
         long appliedIndex = applier.appliedIndex();
@@ -81,7 +78,8 @@ final class Compactor {
         long snapshotIndex = snapshots.valid().index();
         long keptBytes = log.bytesAfter(log.baseIndex());
         boolean patient = keptBytes < 4 * everyBytes;
-        // It shrinks only once every follower is near, since neither a trim nor the end of a fetch makes up for its time.
+        // It shrinks only once every follower is near, since neither a trim nor the end of a fetch makes up for its
+        // time.
         long earnedBytes = log.bytesAfter(neededAfter) < 4 * everyBytes ? 0 : allowanceBytes;
         allowanceBytes = patient || spareDiskBytes < 2 * snapshots.validBytes()
                 ? 0
@@ -129,7 +127,8 @@ final class Compactor {
      * to fetch. That much more is kept, while the disk still has room for the next snapshot, which may be larger.
      */
     private long fetchBytes(Role role, long nowNs) {
-        return snapshots.validBytes() + (role.hasFollower(Progress::isRebuilding, nowNs) ? applier.heldOutputBytes() : 0);
+        return snapshots.validBytes()
+                + (role.hasFollower(Progress::isRebuilding, nowNs) ? applier.heldOutputBytes() : 0);
     }
 
     /** What is left by the state, and by the 9/8 of it that a snapshot can hold, up to the state's size. */

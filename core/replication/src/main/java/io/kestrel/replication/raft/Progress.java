@@ -141,7 +141,9 @@ final class Progress {
 
     /** The index after which it needs the leader's log. */
     long neededAfter() {
-        return hasLoadedSnapshot() ? restoredIndex : needsSnapshot() ? history.snapshots.valid().index() : Math.max(syncedIndex, windowStart);
+        return hasLoadedSnapshot()
+                ? restoredIndex
+                : needsSnapshot() ? history.snapshots.valid().index() : Math.max(syncedIndex, windowStart);
     }
 
     boolean isWorthKeepingFor(long nowNs) {

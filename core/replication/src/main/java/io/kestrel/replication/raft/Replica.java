@@ -127,8 +127,6 @@ public final class Replica implements Leadership {
         }
     }
 
-    
-
     /** Says how much memory the state may take, or 0 for any. A log that is kept for a follower uses what is spare of it. */
     public void setMemoryBytes(long bytes) {
         compactor.setMemoryBytes(bytes);

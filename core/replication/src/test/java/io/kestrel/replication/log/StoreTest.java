@@ -183,7 +183,8 @@ class StoreTest {
             assertThat(log.residentBytes()).isLessThan(4L * SETTINGS.segmentBytes());
             assertThat(LongStream.rangeClosed(1, 2_000)).allMatch(index -> log.termAt(index) == (index + 999) / 1_000);
             Log.Slice first = log.sliceAfter(0, 1, 1);
-            assertThat(new LogEntry().wrap(first.entries(), 0).isIntact(first.salt())).isTrue();
+            assertThat(new LogEntry().wrap(first.entries(), 0).isIntact(first.salt()))
+                    .isTrue();
         }
     }
 
@@ -195,7 +196,8 @@ class StoreTest {
         spill();
 
         Log.Slice first = store.log.sliceAfter(0, 1, 1);
-        assertThat(new LogEntry().wrap(first.entries(), 0).isIntact(first.salt())).isTrue();
+        assertThat(new LogEntry().wrap(first.entries(), 0).isIntact(first.salt()))
+                .isTrue();
         assertThat(store.log.residentBytes()).isLessThan(4L * SETTINGS.segmentBytes());
     }
 

@@ -88,7 +88,9 @@ public final class Repairer implements Link.Listener {
             buffer = damaged.get(platform.random().nextInt(damaged.size()));
             Hole hole = requireNonNull(buffer.firstHole());
             // Over a long link the trim passes a hole's start before the question arrives. The later half has time.
-            fetchedId = overtaken.getOrDefault(buffer.name(), 0) < 2 ? hole.afterId() : hole.afterId() + (hole.lastId() - hole.afterId()) / 2;
+            fetchedId = overtaken.getOrDefault(buffer.name(), 0) < 2
+                    ? hole.afterId()
+                    : hole.afterId() + (hole.lastId() - hole.afterId()) / 2;
             lastId = hole.lastId();
             fetchedBytes = 0;
             nextNs = nowNs + patienceNs;
