@@ -60,9 +60,17 @@ public sealed interface NodeMessage {
         }
     }
 
-    /** Answered with {@link Tail} once committed. An empty block only asks for the tail, and skips the log. */
+    /**
+     * Answered with {@link Tail} once committed. An empty block only asks for the tail, and skips the log.
+     *
+     * @param leastTimeMs for orders: the time that their deadlines go by had come this far at the sending. Otherwise zero
+     */
     @Tag(37)
-    record Append(String stream, long attempt, Epoch epoch, Block block) implements NodeMessage {}
+    record Append(String stream, long attempt, Epoch epoch, Block block, @Since(6) long leastTimeMs) implements NodeMessage {
+        public Append(String stream, long attempt, Epoch epoch, Block block) {
+            this(stream, attempt, epoch, block, 0);
+        }
+    }
 
     /** What the receiver holds, and how much of it every consumer has durably committed. */
     @Tag(38)

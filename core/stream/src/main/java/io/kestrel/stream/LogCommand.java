@@ -29,9 +29,17 @@ public sealed interface LogCommand {
         }
     }
 
-    /** A publisher's block. It counts only if its epoch is the fence's and it starts at the tail. */
+    /**
+     * A publisher's block. It counts only if its epoch is the fence's and it starts at the tail.
+     *
+     * @param leastTimeMs see {@link Machine#beforeBlock}
+     */
     @Tag(2)
-    record Append(String stream, Epoch epoch, Block block) implements LogCommand {}
+    record Append(String stream, Epoch epoch, Block block, @Since(6) long leastTimeMs) implements LogCommand {
+        public Append(String stream, Epoch epoch, Block block) {
+            this(stream, epoch, block, 0);
+        }
+    }
 
     /** What this group's own leader read from the bus. It counts only if it starts at the tail. */
     @Tag(3)

@@ -38,6 +38,9 @@ public interface Machine {
      */
     boolean onBlock(String stream, Block block, long timeMs);
 
+    /** By its sender's clock, the next block's deadlines before this time had passed when it was sent. Zero if it did not say. */
+    default void beforeBlock(long leastTimeMs) {}
+
     /**
      * Whether the last input is unfinished, because it was too much work for one turn of the loop. Until it is finished
      * the machine gets only {@link #resume}, queries and {@link #vet}.

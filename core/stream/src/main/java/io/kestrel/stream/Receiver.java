@@ -65,6 +65,11 @@ public interface Receiver {
         /** The session is over, and the fate of its unanswered appends is unknown. */
         void onFailure(String cause);
 
+        /** See {@link Machine#beforeBlock}. */
+        default long leastTimeMs() {
+            return 0;
+        }
+
         /** That of the sending group's committed roll. */
         default Lineage lineage() {
             return Lineage.NONE;

@@ -79,6 +79,7 @@ public final class MatchingMachine implements Machine {
     // Of the block or pull that is being applied. A block has no pullSequence.
     private int omsGroup;
     private long entryTimeMs;
+    private long sendersTimeMs;
     private long pullSequence;
 
     /** Of orders that are expiring without a block, or zero. */
@@ -113,6 +114,11 @@ public final class MatchingMachine implements Machine {
     }
 
     @Override
+    public void beforeBlock(long leastTimeMs) {
+        sendersTimeMs = ruleBook.hasRules6() ? leastTimeMs : 0;
+    }
+
+    @Override
     public boolean onBlock(String stream, Block block, long timeMs) {
         if (isPaused()) {
             throw new IllegalStateException("a block has come before the last one is finished");
@@ -124,6 +130,7 @@ public final class MatchingMachine implements Machine {
             // First, because the orders are accepted however long they take to match.
             receipts.confirm(omsGroup, first, (int) block.count(), timeMs);
             decoder.wrap(block.messages(), first, ruleBook.hasRules5());
+            matcher.arrivals.setSendersTime(sendersTimeMs);
             matcher.upkeep.expire(timeMs, first - 1);
             resume();
         }

@@ -134,6 +134,11 @@ public final class OmsMachine implements Machine {
         return state.sent.waiting(matchingGroup);
     }
 
+    /** The most that has been added to any deadline that a matching group has yet to acknowledge, or will be to the next. */
+    public long deadlinesAheadMs(int matchingGroup) {
+        return matching.deadlinesAheadMs(matchingGroup);
+    }
+
     public long openOrders() {
         return state.orders.count();
     }

@@ -43,6 +43,8 @@ public final class Proposer implements MachineAdapter.Observer {
     private final Deque<Waiter> waiters = new ArrayDeque<>();
 
     private @Nullable Waiter told;
+    private long toldTerm;
+    private long toldTimeMs;
     private long committedNs;
 
     public Proposer(Platform platform, Supplier<Leadership> replica, long ringBytes) {
@@ -90,6 +92,13 @@ public final class Proposer implements MachineAdapter.Observer {
         return heldUp && nowNs - committedNs > STALL_NS;
     }
 
+    /** The log's time has come at least this far, going by this leader's latest applied command. Zero before the first of its term. */
+    public long leastTimeMs() {
+        return told == null || toldTerm != replica.get().term()
+                ? 0
+                : toldTimeMs + (platform.nanoTime() - told.arrivedNs) / 1_000_000 - 1;
+    }
+
     /** How many commands are proposed and not yet applied. */
     public int waiting() {
         return waiters.size();
@@ -105,6 +114,8 @@ public final class Proposer implements MachineAdapter.Observer {
     public void onApplied(Applied applied) {
         if (!waiters.isEmpty() && waiters.getFirst().index == applied.index()) {
             told = waiters.removeFirst();
+            toldTerm = replica.get().term();
+            toldTimeMs = applied.timeMs();
             told.done.accept(applied);
         }
     }

@@ -1,5 +1,6 @@
 package io.kestrel.stream.publish;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Platform;
@@ -60,6 +61,7 @@ public final class Publisher {
     private final TrimMargin margin;
     private Gate gate = block -> true;
     private IntSupplier rules = () -> 0;
+    private LongSupplier leastTimeMs = () -> 0;
     private @Nullable Epoch epoch;
     private @Nullable Attempt attempt;
     private long retryNs;
@@ -92,6 +94,12 @@ public final class Publisher {
     /** For a receiver that takes each call for a sign of life: a group that cannot commit then asks it nothing. */
     public Publisher silentWhileStalled() {
         silentWhileStalled = true;
+        return this;
+    }
+
+    /** For a stream with deadlines: tells the receiver their time with each block, and sends none while that is negative. */
+    public Publisher telling(LongSupplier deadlinesTimeMs) {
+        leastTimeMs = deadlinesTimeMs;
         return this;
     }
 
@@ -240,7 +248,7 @@ public final class Publisher {
                         + buffer.trimmedId());
                 return false;
             }
-            if (!checked && !check(cursor.position())) {
+            if ((!checked && !check(cursor.position())) || leastTimeMs() < 0) {
                 return false;
             }
             Block block = unconfirmedBytes < WINDOW_BYTES ? next(cursor) : null;
@@ -344,6 +352,11 @@ public final class Publisher {
                 trouble = message;
                 restart(checked ? 0 : RETRY_NS);
             }
+        }
+
+        @Override
+        public long leastTimeMs() {
+            return leastTimeMs.getAsLong();
         }
 
         @Override

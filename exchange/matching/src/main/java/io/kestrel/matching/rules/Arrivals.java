@@ -51,6 +51,7 @@ public final class Arrivals {
     private final Item stop = new Item();
 
     private boolean anyRestricted;
+    private long sendersTimeMs;
 
     /** Of the last fill of the order that is sweeping. The band moves only when it has finished. */
     private long sweptPrice;
@@ -94,13 +95,18 @@ public final class Arrivals {
         anyRestricted = states.restrictsAny() || markets.mayRestrictAny();
     }
 
+    /** This group's own time may have gone back since a block's deadlines were set, so its sender's counts too. */
+    public void setSendersTime(long timeMs) {
+        sendersTimeMs = timeMs;
+    }
+
     boolean enter(Item item) {
         // Order management refuses these. Should one come anyway, it must not damage a book.
         if (item.quantity <= 0 || (item.price <= 0 && !item.isMarket())) {
             executions.miss(item);
             return true;
         }
-        if (item.isLateAt(executions.timeMs())) {
+        if (item.isLateAt(Math.max(executions.timeMs(), sendersTimeMs))) {
             return turnAway(item, CancelReason.DEADLINE);
         }
         return (anyRestricted || item.hasTerms()) ? screen(item) : trade(item, item.price, false);

@@ -68,7 +68,7 @@ public final class RequestDesk {
             outcome = request.isOrder() ? orders.enter(request, group, timeMs) : changeOrders(request, group, timeMs);
         }
         if (outcome == Outcome.ACCEPTED) {
-            numbers.forward(request, batch, group);
+            numbers.forward(request, batch, group, timeMs);
             if (named) {
                 keepId(request, batch, state.amends.count() > amendsBefore);
             }
@@ -152,7 +152,7 @@ public final class RequestDesk {
         if (request.hasTerms() && (request.hasInvalidTerms() || matching.isOlder(group) || needsLastPrice(request))) {
             return Outcome.INVALID_OPTIONS;
         }
-        if (matching.isOlder(group) && matching.ratesFor(request, account.address()) != 0) {
+        if (matching.cannotCarry(group, request, account.address())) {
             return Outcome.HALTED;
         }
         return venue.isUnrestricted(request.instrument, group) && sent.waiting(group) < SentRequests.MAX_WAITING

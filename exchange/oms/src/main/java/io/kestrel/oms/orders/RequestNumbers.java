@@ -64,8 +64,8 @@ final class RequestNumbers {
         return true;
     }
 
-    void forward(Incoming request, byte[] batch, int group) {
-        long place = matching.forward(group, request, batch, account.address());
+    void forward(Incoming request, byte[] batch, int group, long timeMs) {
+        long place = matching.forward(group, request, batch, account.address(), timeMs);
         windows.record(account.address(), request, ResendWindows.foreseen(group, place));
         record.request(account.address(), request, batch, Outcome.ACCEPTED, group, place);
     }

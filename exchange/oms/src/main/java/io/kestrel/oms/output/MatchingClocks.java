@@ -1,5 +1,6 @@
 package io.kestrel.oms.output;
 
+import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.SentRequests;
 import io.kestrel.protocol.Instrument;
@@ -9,10 +10,15 @@ import io.kestrel.state.LongArray;
 /**
  * How far each matching group's log time is ahead of this group's, so that a deadline means the same moment to both. Matching
  * commits a request after it was sent and before its receipt is committed here. An estimate moves only when that contradicts it,
- * so it stays at zero between healthy clocks, however long a request or a receipt takes.
+ * so it stays at zero between healthy clocks, however long a request or a receipt takes. From the sixth rules on it then takes the
+ * least value that is possible, which can only shorten deadlines.
+ *
+ * <p>Matching's time may go back while requests wait for it. So the leader sends {@link #mostAheadMs} beyond its own time with each
+ * block, and matching takes deadlines before that as past.
  */
 final class MatchingClocks {
     private final SentRequests sent;
+    private final VenueTable venue;
 
     // By matching group.
     private final LongArray aheadMs;
@@ -21,14 +27,34 @@ final class MatchingClocks {
 
     private final LongArray markedMs;
 
+    /** With {@link #formerAheadMs}: requests through this place may have been translated by as much as that. */
+    private final LongArray formerPlaces;
+
+    private final LongArray formerAheadMs;
+
     MatchingClocks(OmsState state) {
         sent = state.sent;
+        venue = state.venue;
+        formerPlaces = state.sinceRules6.array(Instrument.MAX_MATCHING_GROUP + 1);
+        formerAheadMs = state.sinceRules6.array(Instrument.MAX_MATCHING_GROUP + 1);
         aheadMs = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
         markedPlaces = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
         markedMs = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
     }
 
-    long translate(int group, long deadlineMs) {
+    long mostAheadMs(int group) {
+        return sent.lastAnswered(group) < formerPlaces.get(group)
+                ? Math.max(formerAheadMs.get(group), aheadMs.get(group))
+                : aheadMs.get(group);
+    }
+
+    /** Call it before the request is sent. */
+    long translate(int group, long deadlineMs, long ownMs) {
+        if (venue.hasRules6() && sent.waiting(group) == 0) {
+            // In a quiet market the last receipt may be hours old, and would then contradict nothing.
+            markedPlaces.set(group, sent.lastAnswered(group));
+            markedMs.set(group, ownMs);
+        }
         return Math.max(1, Math.min(deadlineMs, Request.LATEST_MS) + aheadMs.get(group));
     }
 
@@ -36,13 +62,17 @@ final class MatchingClocks {
     void onReceipt(int group, int count, long theirMs, long ownMs) {
         long estimateMs = aheadMs.get(group);
         if (sent.lastAnswered(group) + count > markedPlaces.get(group)) {
-            if (markedMs.get(group) != 0) {
-                estimateMs = Math.min(estimateMs, theirMs - markedMs.get(group));
+            if (markedMs.get(group) != 0 && estimateMs > theirMs - markedMs.get(group)) {
+                estimateMs = theirMs - (venue.hasRules6() ? ownMs : markedMs.get(group));
             }
             markedPlaces.set(group, sent.lastAnswered(group) + sent.waiting(group));
             markedMs.set(group, ownMs);
         }
         estimateMs = Math.max(estimateMs, theirMs - ownMs);
+        if (estimateMs < aheadMs.get(group) && venue.hasRules6()) {
+            formerAheadMs.set(group, mostAheadMs(group));
+            formerPlaces.set(group, sent.lastAnswered(group) + sent.waiting(group));
+        }
         if (estimateMs != aheadMs.get(group)) {
             aheadMs.set(group, estimateMs);
         }

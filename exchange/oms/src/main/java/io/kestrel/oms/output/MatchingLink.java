@@ -108,6 +108,17 @@ public final class MatchingLink {
         return rules.get(group) != 0 && rules.get(group) < 6;
     }
 
+    /** Whether a request would need a prefix, for its fees or its deadline, that its group may be unable to read. */
+    public boolean cannotCarry(int group, Incoming request, long accountAddress) {
+        return isOlder(group)
+                && (ratesFor(request, accountAddress) != 0
+                        || (request.deadlineMs != 0 && request.hasPrice() != 0 && state.venue.hasRules6()));
+    }
+
+    public long deadlinesAheadMs(int group) {
+        return clocks.mostAheadMs(group);
+    }
+
     /** The fee rates that would go to matching with a request. */
     public long ratesFor(Incoming request, long accountAddress) {
         return state.fees.ratesOf(accountAddress) & -request.entersOrder();
@@ -174,11 +185,12 @@ public final class MatchingLink {
     }
 
     /** Sends a trader's request on, in the bytes that it came in unless it is an amend, behind a prefix made from its fields. Returns its place among all sent to the group. */
-    public long forward(int group, Incoming request, byte[] batch, long accountAddress) {
+    public long forward(int group, Incoming request, byte[] batch, long accountAddress, long timeMs) {
         Outbox outbox = requireNonNull(orders[group]);
         if (request.deadlineMs != 0) {
-            boolean mayExpire = request.hasPrice() != 0 && hasRules5(group);
-            request.deadlineMs = mayExpire ? clocks.translate(group, request.deadlineMs) : 0;
+            // A group that has yet to answer is new, and has the newest rules, unless it counts as older.
+            boolean mayExpire = request.hasPrice() != 0 && (hasRules5(group) || state.venue.hasRules6());
+            request.deadlineMs = mayExpire ? clocks.translate(group, request.deadlineMs, timeMs) : 0;
         }
         long rates = ratesFor(request, accountAddress);
         request.makerRate = FeeSchedules.maker(rates);

@@ -169,6 +169,33 @@ class DeadlinesTest {
     }
 
     @Test
+    void anOrderThatIsOnItsWayWhenTheEstimateFallsIsStillHeldToTheOldOne() {
+        TradingDesk desk = desk(1);
+        desk.send(by(oms.timeMs + LIFE_MS, desk.order(1, true, 10, 1)));
+        oms.timeMs -= 60_000;
+        exchange.match(oms, 1, Integer.MAX_VALUE);
+        oms.timeMs += 60_000;
+        desk.send(by(oms.timeMs + LIFE_MS, desk.order(1, true, 10, 1)));
+
+        exchange.deliver(Streams.receipts(1, 1), oms, Integer.MAX_VALUE);
+        assertThat(oms.machine.deadlinesAheadMs(1)).isZero();
+        matchAfter(0, -60_000);
+        assertThat(oms.machine.deadlinesAheadMs(1)).isBetween(-60_100L, -60_000L);
+    }
+
+    @Test
+    void theSixthRulesRefuseAnOrderWhoseDeadlineMatchingMightNotRead() {
+        exchange = Exchange.underRules(4, 1, 1, 2);
+        oms = exchange.groups.get(0);
+        oms.startRules(6);
+        TradingDesk desk = desk(1);
+
+        desk.send(by(oms.timeMs + LIFE_MS, desk.order(1, true, 10, 1)));
+
+        assertThat(desk.refusals()).containsExactly(Outcome.HALTED);
+    }
+
+    @Test
     void aMatchingGroupUnderOlderRulesGetsNoPrefix() {
         exchange = Exchange.underRules(4, 1, 1, 2);
         oms = exchange.groups.get(0);

@@ -124,7 +124,7 @@ public final class LeaderDesk {
             // Receipts are timed by the last sequence that they confirm.
             long timedId =
                     receipts ? Receipt.lastSequenceIn(block) : block.last().id();
-            propose(session, new LogCommand.Append(stream, append.epoch(), block), bytes, applied -> {
+            propose(session, new LogCommand.Append(stream, append.epoch(), block, append.leastTimeMs()), bytes, applied -> {
                 relay.ifPresent(early -> early.onApplied(adapter.inlet(stream), applied.refusal() != null));
                 if (applied.refusal() == null) {
                     confirmations.onAppended(session, tailOf(stream, attempt));

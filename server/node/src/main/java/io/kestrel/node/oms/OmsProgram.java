@@ -69,8 +69,7 @@ public final class OmsProgram implements Program {
     public Route routeOf(MessageBuffer buffer) {
         return switch (Streams.kind(buffer.name())) {
             case "orders" ->
-                routes.toGroup(buffer, "matching-" + Streams.destination(buffer.name()))
-                        .apart();
+                toMatching(buffer, Streams.destination(buffer.name()));
             case "reports" -> routes.retained(buffer).apart();
             case "requests" -> untilRecorded(buffer);
             case "trades" -> routes.toBus(buffer, new Holdback(intakes));
@@ -216,6 +215,10 @@ public final class OmsProgram implements Program {
     @Override
     public long standbyLagNs() {
         return node.standby().lagNs();
+    }
+
+    private Route toMatching(MessageBuffer orders, int group) {
+        return routes.toGroup(orders, "matching-" + group, () -> input.deadlinesTimeMs(group)).apart();
     }
 
     private OmsMachine machine() {

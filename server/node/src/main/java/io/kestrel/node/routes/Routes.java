@@ -85,8 +85,13 @@ public final class Routes {
 
     /** A group's commit is durable, so what goes straight to one needs no margin. */
     public Route toGroup(MessageBuffer buffer, String group) {
+        return toGroup(buffer, group, () -> 0);
+    }
+
+    /** See {@link Publisher#telling}. */
+    public Route toGroup(MessageBuffer buffer, String group, LongSupplier deadlinesTimeMs) {
         var publisher = new Publisher(platform, buffer, groups.receiverAt(group, buffer.name()), group, proposer, 0)
-                .silentWhileStalled();
+                .silentWhileStalled().telling(deadlinesTimeMs);
         Route route = new Route(buffer, proposer, List.of(publisher));
         if (config().members(group).isEmpty()) {
             undialled.add(route);

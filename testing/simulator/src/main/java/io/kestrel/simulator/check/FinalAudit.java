@@ -1,5 +1,8 @@
 package io.kestrel.simulator.check;
 
+import io.kestrel.protocol.CancelReason;
+import java.util.stream.Collectors;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Change;
@@ -45,7 +48,7 @@ public final class FinalAudit {
     private record Part(int instrument, int awaitedGroup) {}
 
     /** What has one sequence in a matching group, with the time of its entry. A pull has no message. */
-    private record Input(int omsGroup, @Nullable Forwarded message, long timeMs) {}
+    private record Input(int omsGroup, @Nullable Forwarded message, long timeMs, long sendersTimeMs) {}
 
     /** A message of an orders stream: a request or a directive. */
     private record Forwarded(
@@ -135,6 +138,10 @@ public final class FinalAudit {
         List<Result> results = new ArrayList<>();
         List<Request> requests = new ArrayList<>();
         List<Result> actual = wiretap.stream(Streams.results(group)).decode(in -> new Result().read(in));
+        Set<Long> cancelledAsLate = actual.stream()
+                .filter(result -> result.reason == CancelReason.DEADLINE)
+                .map(result -> result.sequence)
+                .collect(Collectors.toSet());
         long sequence = 0;
         for (Input next : inputOf(group)) {
             expireAsLogged(matcher, sequence, results, actual);
@@ -151,6 +158,10 @@ public final class FinalAudit {
                 Request request = accept(next.message.request, next.message.marked, group, sequence);
                 requests.add(request);
                 request.deadlineMs = next.message.request.deadlineMs;
+                // A block may be sent several times, and no stream shows which sending was logged.
+                if (request.deadlineMs != 0 && request.deadlineMs < next.sendersTimeMs && cancelledAsLate.contains(sequence)) {
+                    request.deadlineMs = 1;
+                }
                 matcher.completeAmend(request);
                 matcher.setTime(next.timeMs);
                 caused = matcher.apply(sequence, request, next.message.marked);
@@ -258,14 +269,16 @@ public final class FinalAudit {
         for (Told told : receipts) {
             Receipt receipt = told.receipt;
             if (told.notice != null) {
-                input.add(new Input(receipt.omsGroup(), null, receipt.timeMs()));
+                input.add(new Input(receipt.omsGroup(), null, receipt.timeMs(), 0));
             }
             Queue<Forwarded> sent = orders.get(receipt.omsGroup() - 1);
             if (receipt.firstSequence() != input.size() + 1 || receipt.count() > sent.size()) {
                 throw new Violation(Rule.EXACTLY_ONCE, receipt + " came after sequence " + input.size());
             }
             for (int i = 0; i < receipt.count(); i++) {
-                input.add(new Input(receipt.omsGroup(), sent.remove(), receipt.timeMs()));
+                StreamRecord stream = wiretap.stream(Streams.orders(receipt.omsGroup(), group));
+                long sendersTimeMs = stream.sendersTimeMs(stream.lastId() - sent.size() + 1);
+                input.add(new Input(receipt.omsGroup(), sent.remove(), receipt.timeMs(), sendersTimeMs));
             }
         }
         if (!orders.stream().allMatch(Queue::isEmpty)) {

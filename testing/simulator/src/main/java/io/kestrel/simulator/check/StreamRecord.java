@@ -1,5 +1,6 @@
 package io.kestrel.simulator.check;
 
+import org.agrona.collections.Long2LongHashMap;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
@@ -20,6 +21,7 @@ public final class StreamRecord {
     private final Long2ObjectHashMap<Position> positions = new Long2ObjectHashMap<>();
     private long lastId;
     private long highestId;
+    private final Long2LongHashMap sendersTimesMs = new Long2LongHashMap(0);
 
     StreamRecord(String name) {
         this.name = name;
@@ -54,6 +56,17 @@ public final class StreamRecord {
                 .filter(messages::containsKey)
                 .mapToObj(id -> decoder.apply(new Reader().wrap(messages.get(id))))
                 .toList();
+    }
+
+    /** The latest time that any sending of this message has given for its deadline, or zero. */
+    public long sendersTimeMs(long id) {
+        return sendersTimesMs.get(id);
+    }
+
+    void seeSendersTime(Block block, long timeMs) {
+        for (long id = block.after().id() + 1; timeMs > 0 && id <= block.last().id(); id++) {
+            sendersTimesMs.put(id, Math.max(timeMs, sendersTimesMs.get(id)));
+        }
     }
 
     /** Checks a position that some process claims, such as its tail, against all other claims for that ID. */

@@ -80,6 +80,7 @@ public final class Wiretap {
                     fence.epoch().term());
         } else if (message instanceof NodeMessage.Append append) {
             stream(append.stream()).see(sender, append.block());
+            stream(append.stream()).seeSendersTime(append.block(), append.leastTimeMs());
         } else if (message instanceof NodeMessage.Tail tail) {
             stream(tail.stream()).see(sender, tail.tail());
             Long term = termOfAttempt.get(new OnLink(link, tail.stream(), tail.attempt()));

@@ -36,6 +36,8 @@ class DeadlinesTest {
     void wrongClocksNeitherRefuseATimelyOrderNorLetALateOneIn(String where, long aheadMs) {
         hostsOf(where).forEach(host -> host.jumpWallClock(aheadMs));
         floor.world.runFor(2 * World.SECONDS);
+        // Order management learns matching's time from a receipt.
+        rest(floor.logOn(FIRST_ACCOUNT + 1, OTHER));
         Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
         for (int order = 1; order <= 3; order++) {
             rest(alice);
@@ -48,6 +50,43 @@ class DeadlinesTest {
 
         assertThat(alice.answers.subList(2, 5)).containsExactly(Outcome.ACCEPTED, Outcome.EXPIRED, Outcome.ACCEPTED);
         assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(3);
+    }
+
+    /** The clocks end up behind by more than the outage, by less, or are set right after having been ahead. */
+    @ParameterizedTest
+    @CsvSource({"0, -60000, 3", "0, -15000, 1", "0, -9900, 3", "0, -9900, 1", "60000, -60000, 3"})
+    void ordersThatWaitOutAnOutageOfMatchingAreLateWhateverItsClocksSayThen(long beforeMs, long stepMs, int clocks) {
+        List<SimHost> members = floor.exchange.group("matching-1").hosts();
+        members.forEach(host -> host.jumpWallClock(beforeMs));
+        floor.world.runFor(2 * World.SECONDS);
+        rest(floor.logOn(FIRST_ACCOUNT + 1, OTHER));
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
+        members.forEach(SimHost::crash);
+        alice.order(3, true, GTC);
+        floor.world.runFor(10 * World.SECONDS);
+
+        members.subList(0, clocks).forEach(host -> host.jumpWallClock(stepMs));
+        members.subList(0, 2).forEach(SimHost::start);
+        floor.await("all are answered", () -> alice.answers.size() == 3);
+        floor.world.runFor(World.SECONDS);
+        assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
+
+        for (int order = 0; order < 3; order++) {
+            rest(alice);
+        }
+        floor.world.runFor(World.SECONDS);
+        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(3);
+    }
+
+    @Test
+    void aVenuesFirstOrderKeepsItsDeadline() {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
+
+        holdUp(floor.exchange.group("matching-1").hosts(), () -> alice.order(1, true, GTC));
+        floor.await("it is answered", () -> alice.answers.size() == 1);
+        floor.world.runFor(World.SECONDS);
+
+        assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
     }
 
     @Test
