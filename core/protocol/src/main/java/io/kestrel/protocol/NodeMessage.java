@@ -66,7 +66,12 @@ public sealed interface NodeMessage {
      * @param leastTimeMs for orders: the time that their deadlines go by had come this far at the sending. Otherwise zero
      */
     @Tag(37)
-    record Append(String stream, long attempt, Epoch epoch, Block block, @Since(6) long leastTimeMs) implements NodeMessage {
+    record Append(
+            String stream,
+            long attempt,
+            Epoch epoch,
+            Block block,
+            @Since(6) long leastTimeMs) implements NodeMessage {
         public Append(String stream, long attempt, Epoch epoch, Block block) {
             this(stream, attempt, epoch, block, 0);
         }

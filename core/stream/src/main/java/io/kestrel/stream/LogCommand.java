@@ -35,7 +35,11 @@ public sealed interface LogCommand {
      * @param leastTimeMs see {@link Machine#beforeBlock}
      */
     @Tag(2)
-    record Append(String stream, Epoch epoch, Block block, @Since(6) long leastTimeMs) implements LogCommand {
+    record Append(
+            String stream,
+            Epoch epoch,
+            Block block,
+            @Since(6) long leastTimeMs) implements LogCommand {
         public Append(String stream, Epoch epoch, Block block) {
             this(stream, epoch, block, 0);
         }

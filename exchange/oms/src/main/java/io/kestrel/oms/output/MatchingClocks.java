@@ -1,8 +1,8 @@
 package io.kestrel.oms.output;
 
-import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.SentRequests;
+import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.LongArray;

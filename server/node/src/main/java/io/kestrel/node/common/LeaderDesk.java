@@ -124,17 +124,21 @@ public final class LeaderDesk {
             // Receipts are timed by the last sequence that they confirm.
             long timedId =
                     receipts ? Receipt.lastSequenceIn(block) : block.last().id();
-            propose(session, new LogCommand.Append(stream, append.epoch(), block, append.leastTimeMs()), bytes, applied -> {
-                relay.ifPresent(early -> early.onApplied(adapter.inlet(stream), applied.refusal() != null));
-                if (applied.refusal() == null) {
-                    confirmations.onAppended(session, tailOf(stream, attempt));
-                    if (session.scope() == Scope.NODE) {
-                        proposer.time(stream, timedId);
-                    }
-                } else {
-                    answer(session, stream, attempt, applied.refusal());
-                }
-            });
+            propose(
+                    session,
+                    new LogCommand.Append(stream, append.epoch(), block, append.leastTimeMs()),
+                    bytes,
+                    applied -> {
+                        relay.ifPresent(early -> early.onApplied(adapter.inlet(stream), applied.refusal() != null));
+                        if (applied.refusal() == null) {
+                            confirmations.onAppended(session, tailOf(stream, attempt));
+                            if (session.scope() == Scope.NODE) {
+                                proposer.time(stream, timedId);
+                            }
+                        } else {
+                            answer(session, stream, attempt, applied.refusal());
+                        }
+                    });
             relay.ifPresent(early -> early.onProposed(adapter.inlet(stream), append.epoch(), block));
             if (receipts) {
                 program.onReceiptsProposed(stream, timedId);

@@ -1,9 +1,9 @@
 package io.kestrel.node.oms;
 
-import io.kestrel.protocol.Instrument;
 import io.kestrel.node.routes.Pressures;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Streams;

@@ -68,8 +68,7 @@ public final class OmsProgram implements Program {
     @Override
     public Route routeOf(MessageBuffer buffer) {
         return switch (Streams.kind(buffer.name())) {
-            case "orders" ->
-                toMatching(buffer, Streams.destination(buffer.name()));
+            case "orders" -> toMatching(buffer, Streams.destination(buffer.name()));
             case "reports" -> routes.retained(buffer).apart();
             case "requests" -> untilRecorded(buffer);
             case "trades" -> routes.toBus(buffer, new Holdback(intakes));
@@ -218,7 +217,8 @@ public final class OmsProgram implements Program {
     }
 
     private Route toMatching(MessageBuffer orders, int group) {
-        return routes.toGroup(orders, "matching-" + group, () -> input.deadlinesTimeMs(group)).apart();
+        return routes.toGroup(orders, "matching-" + group, () -> input.deadlinesTimeMs(group))
+                .apart();
     }
 
     private OmsMachine machine() {

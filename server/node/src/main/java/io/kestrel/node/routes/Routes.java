@@ -91,7 +91,8 @@ public final class Routes {
     /** See {@link Publisher#telling}. */
     public Route toGroup(MessageBuffer buffer, String group, LongSupplier deadlinesTimeMs) {
         var publisher = new Publisher(platform, buffer, groups.receiverAt(group, buffer.name()), group, proposer, 0)
-                .silentWhileStalled().telling(deadlinesTimeMs);
+                .silentWhileStalled()
+                .telling(deadlinesTimeMs);
         Route route = new Route(buffer, proposer, List.of(publisher));
         if (config().members(group).isEmpty()) {
             undialled.add(route);

@@ -1,10 +1,8 @@
 package io.kestrel.simulator.check;
 
-import io.kestrel.protocol.CancelReason;
-import java.util.stream.Collectors;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsChange;
@@ -33,6 +31,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,7 +159,9 @@ public final class FinalAudit {
                 requests.add(request);
                 request.deadlineMs = next.message.request.deadlineMs;
                 // A block may be sent several times, and no stream shows which sending was logged.
-                if (request.deadlineMs != 0 && request.deadlineMs < next.sendersTimeMs && cancelledAsLate.contains(sequence)) {
+                if (request.deadlineMs != 0
+                        && request.deadlineMs < next.sendersTimeMs
+                        && cancelledAsLate.contains(sequence)) {
                     request.deadlineMs = 1;
                 }
                 matcher.completeAmend(request);

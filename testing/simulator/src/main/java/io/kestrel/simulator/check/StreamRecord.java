@@ -1,6 +1,5 @@
 package io.kestrel.simulator.check;
 
-import org.agrona.collections.Long2LongHashMap;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
