@@ -13,6 +13,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,7 +41,12 @@ class LostListingsTest {
             local.ok("change-tick --instrument 1 --tick 10");
             local.ok("add-instrument --instrument 6 --symbol NEW --base 1 --quote 0");
             trade(local, 5, 5_000, 3);
+            try (Cluster cluster = local.open(); Trader seller = trader(cluster, 1)) {
+                assertThat(seller.sell(5, 6_000, 9, TimeInForce.GTC).get().isAccepted()).isTrue();
+            }
+            String then = " --at " + Instant.now().truncatedTo(ChronoUnit.MILLIS);
             trade(local, 6, 11, 2);
+            assertThat(local.ok("book I1" + then)).containsExactly("side,price,quantity", "sell,60000,9");
             awaitItems("closed-orders", "orders", 3);
             awaitItems("trades?symbol=NEW", "trades", 1);
 
@@ -50,6 +57,7 @@ class LostListingsTest {
             local.ok("change-tick --instrument 2 --tick 7");
             trade(local, 5, 2, 4);
 
+            assertThat(local.ok("book I2" + then)).containsExactly("side,price,quantity");
             JsonNode closed = awaitItems("closed-orders", "orders", 4);
             assertThat(closed.findValuesAsText("symbol")).containsExactly("RETIRED.2", "I1", "NEW", "I2");
             assertThat(closed.findValuesAsText("price")).containsExactly("7", "50000", "11", "14");
@@ -66,10 +74,8 @@ class LostListingsTest {
 
     private static void trade(TestCluster local, int instrument, long ticks, long lots) throws Exception {
         try (Cluster cluster = local.open();
-                Trader seller = Trader.connect(
-                        cluster.config().gatewayAddresses(), cluster.tradeKey(1), new TraderListener() {});
-                Trader buyer = Trader.connect(
-                        cluster.config().gatewayAddresses(), cluster.tradeKey(2), new TraderListener() {})) {
+                Trader seller = trader(cluster, 1);
+                Trader buyer = trader(cluster, 2)) {
             assertThat(seller.sell(instrument, ticks, lots, TimeInForce.GTC)
                             .get()
                             .isAccepted())
@@ -77,6 +83,10 @@ class LostListingsTest {
             assertThat(buyer.buy(instrument, ticks, lots, TimeInForce.GTC).get().isAccepted())
                     .isTrue();
         }
+    }
+
+    private static Trader trader(Cluster cluster, int account) {
+        return Trader.connect(cluster.config().gatewayAddresses(), cluster.tradeKey(account), new TraderListener() {});
     }
 
     private JsonNode awaitItems(String call, String list, int count) throws Exception {

@@ -6,11 +6,14 @@ import io.kestrel.cli.common.TimeArgument;
 import io.kestrel.client.Book;
 import io.kestrel.client.KestrelException;
 import io.kestrel.gateway.session.listing.Listed;
+import io.kestrel.ledger.statement.PastListings;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.LedgerRecord;
 import io.kestrel.operations.LoggedGroups;
 import io.kestrel.operations.RecordedRequests;
 import io.kestrel.operations.verify.Drain;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Uncrossing;
@@ -131,7 +134,18 @@ public final class BookCommand extends ClusterCommand {
                     },
                     recorded::lostNothingAt);
         }
-        return book;
+        return isEmpty(book) || hadItsNumber(cluster, instrument, timeMs) ? book : new PastBook(instrument, timeMs);
+    }
+
+    /** If not, the orders under that number were those of a listing that a restore has lost. */
+    private static boolean hadItsNumber(Cluster cluster, Instrument instrument, long timeMs) throws IOException {
+        if (Generations.of(cluster.venue().groups().get(0).venue().lastReportId()) == 1) {
+            return true;
+        }
+        try (LedgerRecord record = new LedgerRecord(cluster)) {
+            var past = PastListings.read(record, record.daybooks(), cluster.config().groups("oms"));
+            return past.isSameIn(past.generationAt(timeMs), instrument);
+        }
     }
 
     private static void drain(Cluster cluster) {
