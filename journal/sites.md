@@ -34,7 +34,7 @@ The far ledger is written from the keeper's own output, since reading it all fro
 ## Switchover
 
 It changes members, since even a lossless restore drops unread reports. The file first names the new site, so the new nodes know only each other. They find a group that has not moved through its first new member, which is why every group gets one before any moves.
-The old ledgers stop first. Otherwise they would let the record be trimmed between the keeper's end and the new ledger's start.
+The old ledgers stop before the keeper does ([at first, before anything else](bug-1.19-switchover-held-the-trim.md)). Otherwise they would let the record be trimmed between the keeper's end and the new ledger's start.
 
 ## Measurements
 
@@ -77,11 +77,9 @@ The noise is far above the target of 5%, which is therefore neither shown nor re
 
 - Run `two-sites` three times for each event on a quiet host: `switchover --seconds 100`, `disaster --seconds 25` and `cost --seconds 70`.
 - The keeper fetches a snapshot at 1 MiB for each round trip.
-- `requests` is not trimmed during a switchover. At the peak it reaches 80% of its budget in about 15 minutes.
-- A promotion that is interrupted just before it edits the file, and then abandoned, leaves the far ledger beyond the copy. The keeper says so, and the ledger must then be emptied.
 - Kafka, and ledgers that are placed on streams, are refused beside a standby.
 - The keeper does not run in the simulator. Its cut is tested on one real run's logs, each cut short at random.
-- No test interrupts a promotion, or runs a move on separate hosts or on PostgreSQL.
+- No test runs a whole move on separate hosts or on PostgreSQL.
 - Only the first far ledger is filled. With years of record, the others take long to copy it after the first move, and the trim waits meanwhile.
 - A thread for each group in the keeper would lift its limit. Checkpoints would then need a barrier.
 - No command exports the lost rows from the old site's ledgers.

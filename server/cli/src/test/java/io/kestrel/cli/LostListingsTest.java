@@ -44,8 +44,8 @@ class LostListingsTest {
             try (Cluster cluster = local.open(); Trader seller = trader(cluster, 1)) {
                 assertThat(seller.sell(5, 6_000, 9, TimeInForce.GTC).get().isAccepted()).isTrue();
             }
-            String then = " --at " + Instant.now().truncatedTo(ChronoUnit.MILLIS);
             trade(local, 6, 11, 2);
+            String then = " --at " + Instant.now().truncatedTo(ChronoUnit.MILLIS);
             assertThat(local.ok("book I1" + then)).containsExactly("side,price,quantity", "sell,60000,9");
             awaitItems("closed-orders", "orders", 3);
             awaitItems("trades?symbol=NEW", "trades", 1);
