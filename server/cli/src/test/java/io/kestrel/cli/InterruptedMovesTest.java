@@ -86,11 +86,17 @@ class InterruptedMovesTest {
             both.connections()
                     .group(both.config().members("oms-1"))
                     .call(false, OmsCall.CODEC.encode(new OmsCall.SealRequests()), TestCluster.PATIENCE);
-            long tradeId = both.status(TestCluster.PATIENCE).stream("trades-1").orElseThrow().lastId();
+            long tradeId = both.status(TestCluster.PATIENCE).stream("trades-1")
+                    .orElseThrow()
+                    .lastId();
             assertThat(Await.until(TestCluster.PATIENCE, () -> {
                         ClusterStatus status = both.status();
-                        return status.stream("trades-1").filter(trades -> trades.trimmedId() >= tradeId).isPresent()
-                                && status.stream("requests-1").filter(requests -> requests.trimmedId() > 0).isPresent();
+                        return status.stream("trades-1")
+                                        .filter(trades -> trades.trimmedId() >= tradeId)
+                                        .isPresent()
+                                && status.stream("requests-1")
+                                        .filter(requests -> requests.trimmedId() > 0)
+                                        .isPresent();
                     }))
                     .isTrue();
         }

@@ -41,8 +41,10 @@ class LostListingsTest {
             local.ok("change-tick --instrument 1 --tick 10");
             local.ok("add-instrument --instrument 6 --symbol NEW --base 1 --quote 0");
             trade(local, 5, 5_000, 3);
-            try (Cluster cluster = local.open(); Trader seller = trader(cluster, 1)) {
-                assertThat(seller.sell(5, 6_000, 9, TimeInForce.GTC).get().isAccepted()).isTrue();
+            try (Cluster cluster = local.open();
+                    Trader seller = trader(cluster, 1)) {
+                assertThat(seller.sell(5, 6_000, 9, TimeInForce.GTC).get().isAccepted())
+                        .isTrue();
             }
             trade(local, 6, 11, 2);
             String then = " --at " + Instant.now().truncatedTo(ChronoUnit.MILLIS);

@@ -143,7 +143,8 @@ public final class BookCommand extends ClusterCommand {
             return true;
         }
         try (LedgerRecord record = new LedgerRecord(cluster)) {
-            var past = PastListings.read(record, record.daybooks(), cluster.config().groups("oms"));
+            var past = PastListings.read(
+                    record, record.daybooks(), cluster.config().groups("oms"));
             return past.isSameIn(past.generationAt(timeMs), instrument);
         }
     }

@@ -94,22 +94,25 @@ public final class Switchover {
      * moment, nothing is trimmed that this site's ledger lacks.
      */
     private void closeTheRecord(KeeperFolder keeper) throws IOException {
-        stop(sites.waiting().stream().filter(node -> node.group().equals(NodeConfig.LEDGER)).toList());
+        stop(sites.waiting().stream()
+                .filter(node -> node.group().equals(NodeConfig.LEDGER))
+                .toList());
         for (int group = 1; keeper.hasCopy() && group <= cluster.config().groups("oms"); group++) {
             NodeStatus leader = requireNonNull(
                     new Maintenance(cluster, progress).leaderOf("oms-" + group).replica());
             for (String stream : List.of(Streams.trades(group), Streams.changes(group), Streams.requests(group))) {
                 long lastId = Positions.of(leader).output(stream).last().id();
                 if (!Await.until(PATIENCE, () -> recordedId(keeper, stream) >= lastId)) {
-                    throw new KestrelException(keeper.keeper().name() + "'s ledger does not yet reach ID " + lastId + " of " + stream
-                            + "; run this again");
+                    throw new KestrelException(keeper.keeper().name() + "'s ledger does not yet reach ID " + lastId
+                            + " of " + stream + "; run this again");
                 }
             }
         }
     }
 
     private long recordedId(KeeperFolder keeper, String stream) throws IOException {
-        NodeStatus said = new SiteSteps(cluster).ask(List.of(keeper.keeper())).get(0).replica();
+        NodeStatus said =
+                new SiteSteps(cluster).ask(List.of(keeper.keeper())).get(0).replica();
         return said == null ? -1 : Positions.of(said).received(stream).id();
     }
 
