@@ -218,7 +218,11 @@ final class OrderEntry {
         Rejection.unless(
                 terms.keepsTermsOf(order.request),
                 CxlRejReason.OTHER,
-                "a replace changes only Price, OrderQty and ExecInst");
+                "a replace changes only Price, OrderQty and ExecInst, of an order that may rest");
+        Rejection.unless(
+                !addsPostOnlyInPlace(terms, order),
+                CxlRejReason.OTHER,
+                "a stop becomes post-only only with another Price or a higher OrderQty");
         if (terms.lots() > order.carriedLots) {
             terms.writeTo(ticket.request);
             ticket.request.quantity -= order.carriedLots;
@@ -230,6 +234,16 @@ final class OrderEntry {
         }
         order.amendment = lastRequest + 1;
         tickets.put(order);
+    }
+
+    /** Matching takes an amend's time in force only when the order enters again, so such a stop would still trade on arrival. */
+    private static boolean addsPostOnlyInPlace(OrderTerms terms, Ticket order) {
+        return order.request.stopPrice != 0
+                && order.filledLots == 0
+                && order.request.tif != TimeInForce.POST
+                && terms.tif() == TimeInForce.POST
+                && terms.price() == order.request.price
+                && terms.lots() <= order.orderLots;
     }
 
     private void onMassCancel(Inbound message) throws FieldNotFound {

@@ -37,6 +37,7 @@ record OrderTerms(
         long price,
         long lots,
         int options,
+        boolean statesSelfTrade,
         long expiryMs,
         long stopPrice) {
     /** A user-defined field with the values of later versions' SelfMatchPreventionInstruction. */
@@ -98,6 +99,7 @@ record OrderTerms(
                 price,
                 lots,
                 (anyPrice ? Request.MARKET : 0) | selfTradeOf(order),
+                order.isSetField(SELF_TRADE),
                 expiryOf(order),
                 stops ? ticks(order, StopPx.FIELD, "StopPx", listed) : 0);
     }
@@ -107,9 +109,12 @@ record OrderTerms(
         return (options | expiryMs | stopPrice) != 0;
     }
 
-    /** A replace changes only the price and the quantity. */
+    /** Whether a replace leaves alone the terms that an amend cannot change. */
     boolean keepsTermsOf(Request order) {
-        return expiryMs == order.expiryMs && stopPrice == order.stopPrice && (options == 0 || options == order.options);
+        return rests(order.tif)
+                && expiryMs == order.expiryMs
+                && stopPrice == order.stopPrice
+                && (!statesSelfTrade || options == order.options);
     }
 
     private static long ticks(Inbound order, int field, String name, Listed listed) throws FieldNotFound, Rejection {
