@@ -36,7 +36,7 @@ public final class Report {
         CANCELLED,
         /** Has the order's fields, quantity and cause. */
         REDUCED,
-        /** Has request and instrument. */
+        /** Has request and instrument. That of a replace may have the order that it would have entered. */
         MISSED,
         /** The original answer again: request, outcome, and group and sequence if it was accepted. */
         RESENT,
@@ -273,31 +273,31 @@ public final class Report {
     /** With the next three: the order that an answered request enters, once its account has used a client order ID or been watched. */
     @Wire(
             at = 61,
-            in = {"ACCEPTED", "REFUSED"},
+            in = {"ACCEPTED", "REFUSED", "MISSED"},
             presence = ADDED)
     public int enteredInstrument;
 
     @Head(
             bit = 4,
-            in = {"ACCEPTED", "REFUSED"})
+            in = {"ACCEPTED", "REFUSED", "MISSED"})
     public boolean enteredBuy;
 
     @Wire(
             at = 62,
-            in = {"ACCEPTED", "REFUSED"},
+            in = {"ACCEPTED", "REFUSED", "MISSED"},
             presence = ADDED)
     public long enteredPrice;
 
     @Wire(
             at = 63,
-            in = {"ACCEPTED", "REFUSED"},
+            in = {"ACCEPTED", "REFUSED", "MISSED"},
             presence = ADDED)
     public long enteredLots;
 
     /** The length of the {@link #clientOrderId}, whose bytes follow it. So a later field of these kinds has to follow those. */
     @Wire(
             at = 99,
-            in = {"ACCEPTED", "REFUSED", "FILL", "CANCELLED", "REDUCED", "AMENDED"},
+            in = {"ACCEPTED", "REFUSED", "FILL", "CANCELLED", "REDUCED", "AMENDED", "MISSED", "BUSTED"},
             presence = ADDED,
             size = SMALL)
     int idLength;
@@ -318,7 +318,7 @@ public final class Report {
         return id;
     }
 
-    /** For an answer that has an {@link #enteredInstrument}. */
+    /** For a report that has an {@link #enteredInstrument}. */
     public OmsReply.Order enteredOrder() {
         return new OmsReply.Order(
                 request, enteredInstrument, enteredBuy, enteredPrice, enteredLots, 0, 0, clientOrderId());

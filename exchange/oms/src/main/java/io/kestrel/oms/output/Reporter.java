@@ -89,13 +89,7 @@ public final class Reporter {
     private void acceptDescribed(long accountAddress, long request, long timeMs) {
         int slot = accounts.slot(getInt(accountAddress, Accounts.ID));
         int entered = orders.find(slot, request, getInt(accountAddress, Accounts.NEWEST_PAGE));
-        long order = orders.view(entered);
-        setTerms(
-                accepted,
-                OpenOrders.instrument(order),
-                OpenOrders.buys(order),
-                OpenOrders.price(order),
-                OpenOrders.open(order));
+        setTerms(accepted, orders.view(entered));
         Report named =
                 entered == Pool.NONE ? ids.moveToAnswer(slot, request, accepted) : ids.copy(slot, request, accepted);
         sendDescribed(named, accountAddress, request, timeMs);
@@ -156,9 +150,15 @@ public final class Reporter {
         sendExecution(amended, order.account, result.request, result.timeMs);
     }
 
+    /** A replace's answer has described an order, so its miss must say that this order has ended. */
     public void missed(AccountCursor account, FlatResult result) {
         missed.instrument = result.instrument;
-        sendNumbered(missed, account.address(), result.request, result.timeMs);
+        if (describesOrders(account.address()) && venue.hasRules6()) {
+            setTerms(missed, orders.view(orders.find(account.slot(), result.request, Pool.NONE)));
+            sendExecution(missed, account, result.request, result.timeMs);
+        } else {
+            sendNumbered(missed, account.address(), result.request, result.timeMs);
+        }
     }
 
     /** Of one that has been applied. A house account has no reports. */
@@ -193,6 +193,9 @@ public final class Reporter {
             report.open = OpenOrders.open(address);
             report.filled = orders.filled(address);
             report.improvement = orders.improvement(address);
+            if (venue.hasRules6()) {
+                ids.copy(slot, report.order, report);
+            }
         }
         sendNumbered(report, accounts.edit(slot), 0, timeMs);
     }
@@ -268,6 +271,15 @@ public final class Reporter {
 
     private static boolean describesOrders(long accountAddress) {
         return Accounts.hasAny(accountAddress, Accounts.DESCRIBES_ORDERS);
+    }
+
+    private static void setTerms(Report report, long order) {
+        setTerms(
+                report,
+                OpenOrders.instrument(order),
+                OpenOrders.buys(order),
+                OpenOrders.price(order),
+                OpenOrders.open(order));
     }
 
     private static void setTerms(Report report, int instrument, boolean buy, long price, long lots) {

@@ -13,6 +13,7 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
@@ -167,6 +168,23 @@ class ClientOrderIdsTest {
         oms.command(TestOms.NODE, new OmsCall.StoreNotes(1, 1, List.of(new Note(5, new Writer().view())), 2));
 
         assertThat(noteBytes()).isZero();
+    }
+
+    @Test
+    void theMissOfAReplaceEndsTheOrderThatItsAnswerDescribed() {
+        long order = maker.send(named("first", maker.order(1, true, 60, 1)));
+        taker.sell(1, 60, 1);
+        Request replace = maker.change(Action.REPLACE, order, 61, 5);
+        replace.buy = true;
+        maker.send(named("second", replace));
+        maker.cancel(order);
+        exchange.drain();
+
+        assertThat(maker.reports(Kind.MISSED))
+                .map(Report::enteredOrder)
+                .containsExactly(
+                        new OmsReply.Order(order + 1, 1, true, 61, 5, 0, 0, "second"),
+                        new OmsReply.Order(order + 2, 0, false, 0, 0, 0, 0, ""));
     }
 
     private long noteBytes() {
