@@ -42,7 +42,8 @@ public sealed interface OmsReply {
             long strayResults,
             @Since(4) long nextAuditNumber,
             @Since(5) List<Matching> matching,
-            @Since(5) boolean reportsTransfers)
+            @Since(5) boolean reportsTransfers,
+            @Since(6) int assetDefinitions)
             implements OmsReply {}
 
     /**

@@ -6,12 +6,25 @@ import org.jspecify.annotations.Nullable;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecType;
 import quickfix.field.OrdStatus;
+import quickfix.field.Text;
 
 /** The messages of a session that only watches. It has no tickets, so all that it says of an order comes from the report. */
-record DropCopy(ExecutionReports executions) {
+final class DropCopy {
+    private final ExecutionReports executions;
+    private final Replies replies;
+    private final String statusIdStart;
+    private long statuses;
+
+    /** Nothing counts an account's drop copies, so a {@code random} number keeps the ExecIDs of their statuses apart. */
+    DropCopy(ExecutionReports executions, long random) {
+        this.executions = executions;
+        this.replies = executions.replies();
+        this.statusIdStart = replies.account() + "s" + Long.toUnsignedString(random, Character.MAX_RADIX) + ".";
+    }
+
     @Nullable
     Reply apply(Report report) {
-        Reply message = report.enteredInstrument != 0 ? onAnswer(report) : executions.apply(report);
+        Reply message = report.enteredInstrument != 0 ? onEntry(report) : executions.apply(report);
         String id = report.clientOrderId();
         if (message != null && !id.isEmpty()) {
             message.setString(ClOrdID.FIELD, id);
@@ -19,14 +32,27 @@ record DropCopy(ExecutionReports executions) {
         return message;
     }
 
-    private Reply onAnswer(Report report) {
-        OmsReply.Order state = report.enteredOrder();
-        Ticket order = Ticket.foreign(report.account, executions.replies().generation(), state);
-        order.update(state);
-        if (report.kind == Report.Kind.ACCEPTED) {
-            return executions.replies().execution(order, ExecType.NEW, report);
+    /** Its ExecID ends with the report that the session goes on after, so a firm can resume from it as from any other. */
+    Reply status(OmsReply.Order order, long lastReport) {
+        return replies.statusOfForeign(order, statusIdStart + ++statuses + "-", lastReport);
+    }
+
+    private Reply onEntry(Report report) {
+        Ticket order = Ticket.foreign(report, report.enteredOrder());
+        switch (report.kind) {
+            case ACCEPTED -> {
+                return replies.execution(order, ExecType.NEW, report);
+            }
+            case MISSED -> {
+                order.end(OrdStatus.CANCELED);
+                Reply ended = replies.execution(order, ExecType.CANCELED, report);
+                ended.setString(Text.FIELD, "missed");
+                return ended;
+            }
+            default -> {
+                order.end(OrdStatus.REJECTED);
+                return executions.refusal(order, report);
+            }
         }
-        order.end(OrdStatus.REJECTED);
-        return executions.refusal(order, report);
     }
 }

@@ -155,8 +155,7 @@ record ExecutionReports(Tickets tickets, Replies replies) {
                     report.open,
                     open ? report.filled : report.quantity,
                     report.improvement);
-            order = Ticket.foreign(report.account, replies.generation(), state);
-            order.update(state);
+            order = Ticket.foreign(report, state);
             if (!open) {
                 order.end(OrdStatus.DONE_FOR_DAY);
             }
@@ -237,10 +236,11 @@ record ExecutionReports(Tickets tickets, Replies replies) {
                 report.filled,
                 report.improvement);
         Ticket known = tickets.get(report.request);
-        Ticket order =
-                known != null && known.isOrder() ? known : Ticket.foreign(report.account, replies.generation(), state);
-        order.update(state);
-        return order;
+        if (known == null || !known.isOrder()) {
+            return Ticket.foreign(report, state);
+        }
+        known.update(state);
+        return known;
     }
 
     private void keep(Ticket order) {

@@ -136,10 +136,10 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
             load(loggedOn);
         } else if (!asks(ResetSeqNumFlag.FIELD)) {
             endLater(CloseCause.MALFORMED, "a drop copy needs ResetSeqNumFlag, and resumes by field " + LAST_REPORT);
-        } else if (Eras.hasLeapt(asked.lastReport(), loggedOn.lastReport())) {
+        } else if (asked.lastReport() != 0 && Eras.hasLeapt(asked.lastReport(), loggedOn.lastReport())) {
             endLater(
                     CloseCause.AHEAD,
-                    "the venue has been recovered since that report; log on without field " + LAST_REPORT);
+                    "the venue has been recovered since that report; log on with field " + LAST_REPORT + " set to 0");
         } else {
             load(new TraderMessage.LoggedOn(loggedOn.lastRequest(), asked.lastReport(), asked.streamId()));
         }
@@ -148,6 +148,11 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     @Override
     public boolean isDropCopy() {
         return session().watches();
+    }
+
+    @Override
+    public boolean replaysAllThatIsKept() {
+        return isDropCopy();
     }
 
     @Override
@@ -213,7 +218,12 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         loaded.takeTermsWhile(session()::takesTerms);
         conversation = loaded;
         replayThrough = Math.min(loggedOn.lastReport(), loaded.store.lastReportAhead());
-        session().sendReportsAfter(loaded.store.reports());
+        if (isDropCopy() && Engine.field(logon, LAST_REPORT).isEmpty() && loggedOn.lastReport() != 0) {
+            loaded.onReportsSkipped(loggedOn.lastReport());
+            session().sendSnapshotAndNewReports();
+        } else {
+            session().sendReportsAfter(loaded.store.reports());
+        }
         if (!open && !isClosed() && loaded.store.reports().lastReport() >= replayThrough) {
             answerLogon();
         }

@@ -37,6 +37,8 @@ final class FixSession extends ApplicationAdapter {
     private static final String PROBE = "confirm-";
     private static final Pattern PROBE_ANSWER = Pattern.compile(PROBE + "[0-9]{1,18}");
     private static final String REPORTS_LOST = "Reports lost";
+    private static final String NOT_KEPT = "Reports that this session missed are no longer kept.";
+    private static final String OPEN_ORDERS_FOLLOW = "The status of each open order follows. All others are closed.";
     private static final long PROBE_NS = 1_000_000_000;
     private static final int PROBE_MESSAGES = 2_048;
     /** A probe follows each quarter of the room for reports, at about this many bytes of room a message. */
@@ -55,6 +57,7 @@ final class FixSession extends ApplicationAdapter {
     private final Tickets tickets;
     private final Memos memos;
     private final ExecutionReports executions;
+    private final @Nullable DropCopy dropCopy;
     private final OrderEntry entry;
     private final Stranded stranded;
     private final Farewell farewell;
@@ -97,6 +100,7 @@ final class FixSession extends ApplicationAdapter {
         this.memos = new Memos(sessionNotes, room, store, tickets);
         Replies replies = new Replies(arrival.account(), Generations.of(loggedOn.lastReport()), listings, store);
         this.executions = new ExecutionReports(tickets, replies);
+        this.dropCopy = sessionNotes.isDropCopy() ? new DropCopy(executions, secret) : null;
         this.stranded = new Stranded(tickets, executions);
         this.farewell = new Farewell(store, this::probe);
         long lastRequest = stranded.recover(store.handover, arrival, restored, carriedOver::add);
@@ -155,7 +159,7 @@ final class FixSession extends ApplicationAdapter {
     }
 
     void onReport(Report report, long streamId) {
-        Reply message = sessionNotes.isDropCopy() ? new DropCopy(executions).apply(report) : executions.apply(report);
+        Reply message = dropCopy != null ? dropCopy.apply(report) : executions.apply(report);
         if (report.number <= store.lastReportAhead()) {
             outbox.sendAhead(() -> send(message));
         } else {
@@ -185,19 +189,41 @@ final class FixSession extends ApplicationAdapter {
     }
 
     void onReportsLost() {
+        if (dropCopy != null) {
+            tell(REPORTS_LOST, NOT_KEPT, OPEN_ORDERS_FOLLOW, "Then come the reports that are still kept.");
+            return;
+        }
         awaitsSnapshot = true;
         snapshot.clear();
-        chores.add(() -> send(Replies.news(
-                REPORTS_LOST,
-                "Reports that this session missed are no longer kept.",
-                "The status of its orders follows.",
-                "OrdStatus 3 means closed, with fills unknown.")));
+        tell(REPORTS_LOST, NOT_KEPT, "The status of its orders follows.", "OrdStatus 3 means closed, with fills unknown.");
+    }
+
+    /** For a drop copy whose logon has not said which reports it has. */
+    void onReportsSkipped(long lastReport) {
+        tell(
+                "Reports skipped",
+                "This session starts after report " + lastReport + ".",
+                "For earlier reports, log on with field " + FixConnection.LAST_REPORT + ".",
+                OPEN_ORDERS_FOLLOW);
+    }
+
+    private void tell(String headline, String... lines) {
+        chores.add(() -> send(Replies.news(headline, lines)));
     }
 
     void onSnapshot(TraderMessage.Snapshot part) {
-        part.orders().stream()
-                .filter(order -> tickets.unfinished(order.request()) != null)
-                .forEach(order -> snapshot.put(order.request(), order));
+        DropCopy copy = dropCopy;
+        if (copy != null) {
+            part.orders().forEach(order -> chores.add(() -> send(copy.status(order, part.lastReport()))));
+            return;
+        }
+        for (OmsReply.Order order : part.orders()) {
+            if (tickets.unfinished(order.request()) != null) {
+                snapshot.put(order.request(), order);
+            } else {
+                chores.add(() -> send(executions.replies().statusOfForeign(order)));
+            }
+        }
         if (!part.more()) {
             awaitsSnapshot = false;
             store.snapshot = new Point(part.lastRequest(), part.lastReport(), part.streamId());
@@ -337,7 +363,7 @@ final class FixSession extends ApplicationAdapter {
     }
 
     private void onOrder(Inbound message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
-        if (sessionNotes.isDropCopy()) {
+        if (dropCopy != null) {
             throw new UnsupportedMessageType();
         }
         entry.setDeadline(deadlineSince.applyAsLong(engine().sinceNs(message)));

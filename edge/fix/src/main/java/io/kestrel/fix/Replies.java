@@ -5,6 +5,7 @@ import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.gateway.session.listing.Listings;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
@@ -75,6 +76,20 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
     /** An execution report of the gateway's own. */
     Reply execution(Ticket order, char execType) {
         return now(execution(order, execType, localIdStart(), store.nextLocalExecution()));
+    }
+
+    /** The status of an order that the session did not enter. */
+    Reply statusOfForeign(OmsReply.Order state) {
+        return statusOfForeign(state, localIdStart(), store.nextLocalExecution());
+    }
+
+    /** The same. Its ExecID is {@code execIdStart} and then the number. */
+    Reply statusOfForeign(OmsReply.Order state, String execIdStart, long number) {
+        Reply status = now(execution(Ticket.foreign(account, generation, state), ExecType.ORDER_STATUS, execIdStart, number));
+        if (!state.clientOrderId().isEmpty()) {
+            status.setString(ClOrdID.FIELD, state.clientOrderId());
+        }
+        return status;
     }
 
     /** Answers an order or a status request that has no order behind it. */
@@ -149,7 +164,7 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
         report.setString(MassCancelResponse.FIELD, request.origClOrdId);
         if (request.request.instrument != 0) {
             report.setString(
-                    Symbol.FIELD, listings.of(request.request.instrument).symbol());
+                    Symbol.FIELD, listings.of(request.request.instrument).tradedAs());
         }
         return report;
     }
@@ -188,7 +203,7 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
         report.setChar(OrdStatus.FIELD, order.status);
         setPrices(report, order, listed);
         report.setChar(Side.FIELD, order.request.buy ? Side.BUY : Side.SELL);
-        report.setString(Symbol.FIELD, listed.symbol());
+        report.setString(Symbol.FIELD, listed.tradedAs());
         if (!order.liveClOrdId.isEmpty()) {
             setTimeInForce(report, order);
         }

@@ -3,8 +3,10 @@ package io.kestrel.fix;
 import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Writer;
 import java.math.BigInteger;
@@ -99,7 +101,13 @@ final class Ticket {
         Ticket order = new Ticket(request, "");
         order.orderId = state.request();
         order.generation = generation;
+        order.update(state);
         return order;
+    }
+
+    /** The same, with the OrderID that it had when the report was made. */
+    static Ticket foreign(Report report, OmsReply.Order state) {
+        return foreign(report.account, Generations.of(report.number), state);
     }
 
     long number() {

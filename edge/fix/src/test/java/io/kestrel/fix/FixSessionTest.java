@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.gateway.session.Point;
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
 import java.time.LocalDateTime;
@@ -396,6 +397,47 @@ class FixSessionTest {
         report.sequence = sequence;
         firm.logOn("").report(report);
         assertAre(firm.read("8"), expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "40=3 99=9, 40=4 99=9 59=1 44=2 38=1",
+        "40=4 99=9 59=3, 40=4 99=9 59=1 44=2 38=1",
+        "40=4 99=9 59=4, 40=4 99=9 44=2 38=1",
+        "40=4 99=9, 40=4 99=9 18=6 44=1 38=1",
+        "8017=2, 40=2 8017=1 44=2 38=1",
+        "8017=1, 40=2 8017=3 44=2 38=1"
+    })
+    void aReplaceWithATermThatWouldNotBeAppliedIsRejected(String order, String replace) throws Exception {
+        firm.logOn(RESET).buy("11=a " + order).read("");
+        firm.answer(ACCEPTED);
+
+        assertAre(firm.send("G", "55=I1 54=1 11=b 41=a " + replace).read("9"), "11=b 39=0");
+        assertThat(firm.submitted).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "40=4 99=9, 40=4 99=9 44=1 38=1",
+        "40=4 99=9, 40=4 99=9 18=6 44=2 38=1",
+        "8017=2, 40=2 8017=2 44=2 38=1",
+        "8017=2, 40=2 44=2 38=1"
+    })
+    void aReplaceThatKeepsTheOrdersTermsIsEntered(String order, String replace) throws Exception {
+        firm.logOn(RESET).buy("11=a " + order).read("");
+        firm.answer(ACCEPTED);
+
+        assertAre(firm.send("G", "55=I1 54=1 11=b 41=a " + replace).read("9"));
+        assertThat(firm.submitted).hasSize(2);
+    }
+
+    @Test
+    void afterLostReportsAnotherProtocolsOrderGetsAStatusToo() throws Exception {
+        firm.logOn(RESET).conversation().onReportsLost();
+        var order = new OmsReply.Order(3, 1, true, 10, 4, 1, 0, "theirs");
+        firm.conversation().onSnapshot(new TraderMessage.Snapshot(3, 7, 9, List.of(order), List.of(), false, List.of()));
+
+        assertAre(firm.read("B8"), "35=B", "150=I 37=1-3 11=theirs 39=1 38=5 151=4");
     }
 
     private static void assertAre(List<Map<Integer, String>> messages, String... expected) {

@@ -12,6 +12,7 @@ import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.TraderMessage;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
@@ -55,7 +56,7 @@ record JsonReplies(Listings listings, boolean folds) {
                 asset(json, listings.asset(report.asset))
                         .put("units", Long.toString(report.units))
                         .put("amount", listings.asset(report.asset).amount(report.units));
-            case MISSED -> json.put("symbol", listings.of(report.instrument).symbol());
+            case MISSED -> named(json, report.clientOrderId()).put("symbol", listings.of(report.instrument).tradedAs());
             case RESENT -> place(json.put("outcome", report.outcome), report);
             case MISNUMBERED -> json.put("outcome", report.outcome).put("last_request", report.lastRequest);
             case LOGGED_IN, LOGIN_REFUSED, SESSION_ENDED, MARKET ->
@@ -119,7 +120,8 @@ record JsonReplies(Listings listings, boolean folds) {
 
     private JsonMessage bust(JsonMessage json, Report report) {
         Listed listed = listings.of(report.instrument);
-        json.put("symbol", listed.symbol())
+        named(json, report.clientOrderId())
+                .put("symbol", listed.tradedAs())
                 .put("side", report.buy ? "buy" : "sell")
                 .put("quantity", listed.quantityStep(), report.quantity)
                 .put("fill_price", listed.priceStep(), report.price);
@@ -137,7 +139,7 @@ record JsonReplies(Listings listings, boolean folds) {
     }
 
     private JsonMessage answer(JsonMessage json, Report report) {
-        return report.enteredInstrument == 0 ? named(json, report.clientOrderId()) : order(json, report.enteredOrder());
+        return report.enteredInstrument == 0 ? named(json, report.clientOrderId()) : order(json, report.enteredOrder(), Listed::tradedAs);
     }
 
     private static JsonMessage named(JsonMessage json, String id) {
@@ -160,18 +162,20 @@ record JsonReplies(Listings listings, boolean folds) {
                         report.open,
                         report.filled,
                         report.improvement,
-                        report.clientOrderId()));
+                        report.clientOrderId()),
+                Listed::tradedAs);
     }
 
+    /** Open orders go by the name that a cancel needs. */
     private JsonMessage orders(JsonMessage json, List<OmsReply.Order> orders) {
-        return json.put("orders", orders, order -> order(json.put("request", order.request()), order));
+        return json.put("orders", orders, order -> order(json.put("request", order.request()), order, Listed::symbol));
     }
 
-    private JsonMessage order(JsonMessage json, OmsReply.Order order) {
+    private JsonMessage order(JsonMessage json, OmsReply.Order order, Function<Listed, String> symbol) {
         Listed listed = listings.of(order.instrument());
         var cost = Listed.cost(order.buy(), order.price(), order.filled(), order.improvement());
         return named(json, order.clientOrderId())
-                .put("symbol", listed.symbol())
+                .put("symbol", symbol.apply(listed))
                 .put("side", order.buy() ? "buy" : "sell")
                 .put("price", listed.priceStep(), order.price())
                 .put("open", listed.quantityStep(), order.open())

@@ -159,7 +159,8 @@ final class Queries {
                 venue.get(VenueTable.STRAY_RESULTS),
                 state.auditTrail.size() + 1,
                 venue.matchingGroups().stream().map(states::describe).toList(),
-                venue.reportsTransfers());
+                venue.reportsTransfers(),
+                state.assets.definitions());
     }
 
     private OmsReply instruments(int afterId) {

@@ -394,7 +394,7 @@ class OpenVenueTest {
         }
     }
 
-    private static Key watchKey(Cluster cluster, int account) {
+    static Key watchKey(Cluster cluster, int account) {
         return cluster.key(new Identity(Scope.WATCH, Integer.toString(account), 1));
     }
 
@@ -429,7 +429,7 @@ class OpenVenueTest {
         return test;
     }
 
-    private static JsonTrader logOn(Cluster cluster, Key key, String moreFields) throws Exception {
+    static JsonTrader logOn(Cluster cluster, Key key, String moreFields) throws Exception {
         NodeConfig gateway = cluster.config().node("gateway-1");
         var json = new JsonTrader(
                 HttpClient.newHttpClient(),

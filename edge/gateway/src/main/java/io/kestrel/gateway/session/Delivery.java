@@ -30,6 +30,9 @@ final class Delivery {
 
     private long latestId;
 
+    /** Where the reports that are still kept begin, as of the latest snapshot. */
+    private Point beforeKept = Point.START;
+
     Delivery(Sessions sessions, OmsGroup group, Session session, TraderPort port, Point logon) {
         this.sessions = sessions;
         this.group = group;
@@ -58,6 +61,14 @@ final class Delivery {
         cursorId = Math.min(streamId, latestId);
         cursorClaimed = cursorId > 0;
         catchUp();
+    }
+
+    /** Sends the account's state in place of the reports from before the logon. */
+    void startWithSnapshot() {
+        beforeKept = logon;
+        sentReport = logon.lastReport();
+        cursorId = logon.streamId();
+        new SnapshotSender(session, port, this).start();
     }
 
     void close() {
@@ -96,7 +107,7 @@ final class Delivery {
             return true;
         }
         if (number > sentReport + 1) {
-            onNotFound();
+            onNotFoundThrough(number - 1, report.id() - 1);
             return false;
         }
         cursorClaimed = false;
@@ -110,9 +121,14 @@ final class Delivery {
 
     /** A scan has passed the place where the next report should have been. */
     void onNotFound() {
+        onNotFoundThrough(latestReport, latestId);
+    }
+
+    private void onNotFoundThrough(long report, long streamId) {
         if (cursorClaimed && cursorId > group.catchUp.trimmedId()) {
             resumeAfter(sentReport, 0);
         } else {
+            beforeKept = new Point(0, report, streamId);
             session.guard(this::sendSnapshot);
         }
     }
@@ -130,6 +146,9 @@ final class Delivery {
      * since an earlier connection's snapshot.
      */
     Point resumptionAfter(Point snapshot) {
+        if (port.replaysAllThatIsKept()) {
+            return beforeKept;
+        }
         Point earlier = port.unfinishedSnapshot();
         if (sentReport < earlier.lastReport() && snapshot.lastRequest() > earlier.lastRequest()) {
             return earlier;
@@ -142,6 +161,11 @@ final class Delivery {
     }
 
     private boolean offer(ReportReader report) {
+        if (session.isKeyInDoubt()) {
+            fallBehind(report);
+            session.when(() -> !session.isKeyInDoubt(), this::catchUp);
+            return false;
+        }
         if (port.queuedBytes() > Sessions.LEAST_QUEUED_BYTES && outflow.isFull()) {
             fallBehind(report);
             whenDrained(this::catchUp);
@@ -168,7 +192,7 @@ final class Delivery {
 
     private void catchUp() {
         live = sentReport >= latestReport;
-        if (Eras.hasLeapt(sentReport, latestReport)) {
+        if (Eras.hasLeapt(sentReport, latestReport) && !port.replaysAllThatIsKept()) {
             // Before a leap, the same numbers may stand for other reports than the trader has had. Later, so that the
             // port has answered the logon.
             session.later(0, this::sendSnapshot);

@@ -102,6 +102,11 @@ public final class Session extends BaseSession {
         return takesDeadlines();
     }
 
+    /** Whether its key may have been revoked before the reports that it has yet to be sent. */
+    boolean isKeyInDoubt() {
+        return watch != null && watch.isAsking();
+    }
+
     boolean hearsMarkets() {
         return logon.hearsMarkets();
     }
@@ -125,6 +130,13 @@ public final class Session extends BaseSession {
     public void sendReportsAfter(ReportCursor cursor) {
         if (!closed) {
             requireNonNull(delivery).resumeAfter(cursor.lastReport(), cursor.streamId());
+        }
+    }
+
+    /** In place of {@link #sendReportsAfter}, for a port that {@link TraderPort#replaysAllThatIsKept}. */
+    public void sendSnapshotAndNewReports() {
+        if (!closed) {
+            requireNonNull(delivery).startWithSnapshot();
         }
     }
 

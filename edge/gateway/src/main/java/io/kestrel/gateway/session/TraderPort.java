@@ -41,6 +41,11 @@ public interface TraderPort extends Pausable {
     /** Sends a notice of lost reports or a part of a snapshot. */
     void send(TraderMessage message);
 
+    /** Whether the snapshot after lost reports is followed by those that are still kept, although it includes their effects. */
+    default boolean replaysAllThatIsKept() {
+        return false;
+    }
+
     /** Where reports were to go on after the latest snapshot, if the format keeps that over connections. */
     default Point unfinishedSnapshot() {
         return Point.START;

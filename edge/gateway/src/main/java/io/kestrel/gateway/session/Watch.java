@@ -15,6 +15,7 @@ final class Watch {
     private Point seen = Point.START;
     private boolean described;
     private boolean started;
+    private int questions;
 
     Watch(Session session) {
         this.session = session;
@@ -22,7 +23,9 @@ final class Watch {
 
     /** Checks the key, and the first time starts the session. */
     void ask() {
+        questions++;
         session.call(new OmsCall.GetWatch(session.account(), session.keySerial()), reply -> {
+            questions--;
             if (!(reply instanceof OmsReply.Watch answer)) {
                 closeUntilUpgraded();
             } else if (answer.outcome() != Outcome.ACCEPTED) {
@@ -39,6 +42,10 @@ final class Watch {
                 session.begin(0, seen);
             }
         });
+    }
+
+    boolean isAsking() {
+        return questions > 0;
     }
 
     /** A session that went on without it would never be told of new and refused orders. */

@@ -14,6 +14,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway's session does for a format that, as FIX does, keeps its own state and holds reports back. */
@@ -36,12 +38,7 @@ class TraderPortTest {
         Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
         alice.order(1, false, GTC);
         floor.await("the order rests", () -> alice.answers.size() == 1);
-        Seat bob = floor.logOn(FIRST_ACCOUNT + 1, OTHER);
-        for (int i = 0; i < 20; i++) {
-            bob.order(1_000, true, IOC);
-            floor.world.runFor(200 * World.MILLIS);
-        }
-        floor.world.runFor(World.SECONDS);
+        trimReports();
         ReportCursor cursor = alice.session.cursor();
         port.snapshot = new Point(1, cursor.lastReport(), cursor.streamId());
         alice.order(1, true, IOC);
@@ -55,6 +52,44 @@ class TraderPortTest {
                 .filteredOn(TraderMessage.ReportsLost.class::isInstance)
                 .hasSize(1);
         assertThat(port.reports).containsExactly(Report.Kind.ACCEPTED, Report.Kind.CANCELLED);
+    }
+
+    @Test
+    void aDropCopyGetsAllThatIsKeptAfterTheSnapshot() {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
+        alice.order(1, false, GTC);
+        floor.await("the order rests", () -> alice.answers.size() == 1);
+        trimReports();
+        alice.order(1, true, IOC);
+        floor.await("the order has ended", () -> alice.reports.contains(Report.Kind.CANCELLED));
+
+        port.replaysAll = true;
+        logOn(Scope.WATCH).sendReportsAfter(ReportCursor.START);
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(port.messages)
+                .filteredOn(TraderMessage.ReportsLost.class::isInstance)
+                .hasSize(1);
+        assertThat(port.reports).containsExactly(Report.Kind.ACCEPTED, Report.Kind.CANCELLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 4"})
+    void aWatcherGetsNothingFromAfterItsOwnKeysRevocation(int revokedSerial, int reports) {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
+        logOn(Scope.WATCH).sendReportsAfter(ReportCursor.START);
+
+        floor.gatewayHost.pause();
+        floor.change(1, new OmsChange.Revoke(new Identity(Scope.WATCH, "" + FIRST_ACCOUNT, revokedSerial)));
+        alice.order(2, true, IOC);
+        floor.await("the orders have ended", () -> alice.reports.size() == 4);
+        floor.gatewayHost.resume();
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(port.reports).hasSize(reports);
+        assertThat(port.messages)
+                .filteredOn(TraderMessage.Closed.class::isInstance)
+                .hasSize(reports == 0 ? 1 : 0);
     }
 
     @Test
@@ -130,11 +165,24 @@ class TraderPortTest {
         logOn().sendReportsAfter(ReportCursor.START);
     }
 
+    private void trimReports() {
+        Seat bob = floor.logOn(FIRST_ACCOUNT + 1, OTHER);
+        for (int i = 0; i < 20; i++) {
+            bob.order(1_000, true, IOC);
+            floor.world.runFor(200 * World.MILLIS);
+        }
+        floor.world.runFor(World.SECONDS);
+    }
+
     private Session logOn() {
+        return logOn(Scope.TRADE);
+    }
+
+    private Session logOn(Scope scope) {
         var logon = new TraderMessage.Logon(
                 TraderMessage.VERSION, TraderMessage.Logon.token(9, 1), true, false, 0, 0, false, 5_000);
         Session session = floor.sessions()
-                .logOn(new Identity(Scope.TRADE, "" + FIRST_ACCOUNT, 1), logon, port, floor.gatewayNs());
+                .logOn(new Identity(scope, "" + FIRST_ACCOUNT, 1), logon, port, floor.gatewayNs());
         floor.await("it is logged on", () -> !port.messages.isEmpty());
         return session;
     }
@@ -146,6 +194,7 @@ class TraderPortTest {
         long queuedBytes;
         long outstandingBytes;
         boolean messagesWait;
+        boolean replaysAll;
         String failsAt = "";
 
         void failAt(String work) {
@@ -169,6 +218,11 @@ class TraderPortTest {
         @Override
         public void send(TraderMessage message) {
             messages.add(message);
+        }
+
+        @Override
+        public boolean replaysAllThatIsKept() {
+            return replaysAll;
         }
 
         @Override

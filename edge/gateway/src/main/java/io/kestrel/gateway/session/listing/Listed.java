@@ -7,20 +7,26 @@ import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 
-/** An instrument as people see it: a symbol, and exact decimals in place of ticks and lots. */
+/**
+ * An instrument as people see it: a symbol, and exact decimals in place of ticks and lots.
+ *
+ * @param symbol what a request calls it today
+ * @param tradedAs the symbol that it was listed with, which its reports keep after another instrument has taken that
+ */
 public record Listed(
-        int id, String symbol, Step priceStep, Step quantityStep, int base, int matchingGroup, boolean retired) {
+        int id, String symbol, String tradedAs, Step priceStep, Step quantityStep, int base, int matchingGroup, boolean retired) {
     /** Stands for a symbol that is not listed. Order management refuses its ID. */
-    public static final Listed UNKNOWN = new Listed(0, "?", Step.ONE, Step.ONE, 0, 0, false);
+    public static final Listed UNKNOWN = new Listed(0, "?", "?", Step.ONE, Step.ONE, 0, 0, false);
 
     public static Listed of(Instrument one) {
-        return of(one, false);
+        return of(one, one.symbol(), false);
     }
 
-    static Listed of(Instrument one, boolean retired) {
+    static Listed of(Instrument one, String tradedAs, boolean retired) {
         return new Listed(
                 one.id(),
                 one.symbol(),
+                tradedAs,
                 new Step(new BigDecimal(one.tick())),
                 new Step(new BigDecimal(one.lot())),
                 one.base(),

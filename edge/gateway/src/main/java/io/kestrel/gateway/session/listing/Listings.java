@@ -1,16 +1,20 @@
 package io.kestrel.gateway.session.listing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Report;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -26,6 +30,8 @@ public final class Listings {
     private Set<Runnable> waiting = new LinkedHashSet<>();
     private boolean refreshing;
     private long refreshedNs;
+    /** The group's count of them before the copy was read. */
+    private int assetDefinitions;
 
     /** Asks an order-management group, and answers on the same loop. */
     public interface Source {
@@ -79,7 +85,7 @@ public final class Listings {
     public boolean canShow(Report report) {
         return switch (report.kind) {
             case FILL, CANCELLED, REDUCED, AMENDED, BUSTED -> byId.containsKey(report.instrument);
-            case ACCEPTED, REFUSED -> report.enteredInstrument == 0 || byId.containsKey(report.enteredInstrument);
+            case ACCEPTED, REFUSED, MISSED -> report.enteredInstrument == 0 || byId.containsKey(report.enteredInstrument);
             case TRANSFERRED -> assetsById.containsKey(report.asset);
             default -> true;
         };
@@ -119,37 +125,58 @@ public final class Listings {
             Set<Runnable> round = waiting;
             waiting = new LinkedHashSet<>();
             group.call(new OmsCall.GetVenue(), reply -> {
-                if (reply instanceof OmsReply.Venue venue && venue.instruments() == byId.size()) {
-                    finish(round);
-                } else {
-                    readAfter(0, round);
+                if (reply instanceof OmsReply.Venue venue) {
+                    boolean isCurrent = venue.instruments() == byId.size() && venue.assetDefinitions() == assetDefinitions;
+                    assetDefinitions = venue.assetDefinitions();
+                    if (isCurrent) {
+                        finish(round);
+                        return;
+                    }
                 }
+                readAfter(0, new ArrayList<>(), round);
             });
         }
     }
 
-    private void readAfter(int id, Set<Runnable> round) {
+    private void readAfter(int id, List<OmsReply.Instruments> pages, Set<Runnable> round) {
         group.call(new OmsCall.GetInstruments(id), reply -> {
             if (!(reply instanceof OmsReply.Instruments page)) {
                 throw new IllegalStateException(
                         "order management does not give this gateway its instruments: " + reply);
             }
-            learn(page.assets());
-            int lastId = id;
-            for (OmsReply.Listing listing : page.listings()) {
-                add(listing.instrument(), listing.terms().retired());
-                lastId = listing.instrument().id();
-            }
+            pages.add(page);
             if (page.more()) {
-                readAfter(lastId, round);
+                readAfter(page.listings().get(page.listings().size() - 1).instrument().id(), pages, round);
             } else {
+                take(pages);
                 finish(round);
             }
         });
     }
 
-    void add(Instrument instrument, boolean retired) {
-        Listed listed = Listed.of(instrument, retired);
+    /** All at once, since the instrument that took another's symbol may be on any page. */
+    private void take(List<OmsReply.Instruments> pages) {
+        // Those that no listing uses are looked up again when a report needs them.
+        assetsById.values().removeIf(asset -> asset.symbol().isEmpty());
+        Map<Integer, Integer> heirs = new HashMap<>();
+        Map<Integer, OmsReply.Listing> listings = new TreeMap<>();
+        for (OmsReply.Instruments page : pages) {
+            learn(page.assets());
+            page.moves().forEach(move -> heirs.put(move.from(), move.to()));
+            page.listings().forEach(listing -> listings.put(listing.instrument().id(), listing));
+        }
+        listings.forEach((id, listing) -> {
+            int holder = id;
+            while (heirs.containsKey(holder)) {
+                holder = heirs.get(holder);
+            }
+            String tradedAs = requireNonNull(listings.get(holder)).instrument().symbol();
+            add(listing.instrument(), tradedAs, listing.terms().retired());
+        });
+    }
+
+    void add(Instrument instrument, String tradedAs, boolean retired) {
+        Listed listed = Listed.of(instrument, tradedAs, retired);
         bySymbol.put(instrument.symbol(), listed);
         byId.put(instrument.id(), listed);
     }

@@ -1,0 +1,59 @@
+package io.kestrel.gateway.session.listing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.OmsReply.SymbolMove;
+import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.TradingState;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ListingsTest {
+    /** Of the instruments from 1 on. */
+    private final List<String> symbols = new ArrayList<>();
+
+    private final List<SymbolMove> moves = new ArrayList<>();
+    private final List<Asset> definitions = new ArrayList<>(List.of(new Asset(1, "", "1")));
+    private final Listings listings = new Listings((call, answer) ->
+            answer.accept(call instanceof OmsCall.GetInstruments get ? pageOf(get.afterId() + 1) : venue()));
+
+    @Test
+    void anInstrumentKeepsItsSymbolForReportsHoweverOftenThatHasMoved() {
+        symbols.addAll(List.of("A", "RETIRED.2", "RETIRED.3", "B"));
+        moves.addAll(List.of(new SymbolMove(2, 3), new SymbolMove(3, 1)));
+        listings.refresh(() -> {});
+
+        assertThat(List.of(1, 2, 3, 4)).map(id -> listings.of(id).tradedAs()).containsExactly("A", "A", "A", "B");
+        assertThat(listings.of("A").id()).isEqualTo(1);
+        assertThat(listings.of("RETIRED.2").id()).isEqualTo(2);
+    }
+
+    @Test
+    void aRefreshLearnsTheNameOfAnAssetThatIsListedAlready() {
+        symbols.add("A");
+        listings.refresh(() -> {});
+        definitions.add(new Asset(1, "BTC", "1"));
+        listings.refresh(() -> {});
+
+        assertThat(listings.asset(1).symbol()).isEqualTo("BTC");
+    }
+
+    private OmsReply pageOf(int id) {
+        var instrument = new Instrument(id, symbols.get(id - 1), "1", "1", 1);
+        return new OmsReply.Instruments(
+                List.of(new OmsReply.Listing(instrument, TradingState.OPEN, Pressure.NONE)),
+                id < symbols.size(),
+                List.of(definitions.get(definitions.size() - 1)),
+                moves.stream().filter(move -> move.to() == id).toList());
+    }
+
+    private OmsReply venue() {
+        return new OmsReply.Venue(
+                1, 6, 0, TradingState.OPEN, List.of(), symbols.size(), 0, 0, 0, 0, 0, 0, 0, 1, List.of(), false, definitions.size());
+    }
+}

@@ -1,0 +1,70 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Key;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import quickfix.ConfigError;
+
+/** A stock engine's drop copy ends up with the venue's orders, whenever it logs on. */
+class DropCopyTest {
+    @Test
+    @Timeout(300)
+    void itIsToldWhatItMissesAndReadsTheSameReportsLater(@TempDir Path folder) throws Exception {
+        try (var test = new TestCluster(folder.resolve("cluster"));
+                Cluster cluster = test.up("").open();
+                var trader = OpenVenueTest.logOn(cluster, cluster.tradeKey(1), "")) {
+            test.ok("add-instrument --instrument 11 --symbol A-B --base 102 --quote 100 --tick 1 --lot 1");
+            test.ok("deposit --account 1 --asset 100 --amount 100000 --id funds");
+            String buy = "'symbol':'A-B','side':'buy','price':'10','quantity':'5','client_order_id':";
+            trader.send("{'type':'new','request':1," + buy + "'rests'}").expect("{'type':'accepted'}");
+
+            try (var copy = dropCopy(cluster)) {
+                assertThat(StockInitiator.field(copy.awaitLogon().expect("35=B"), 148))
+                        .isEqualTo("Reports skipped");
+                assertThat(StockInitiator.field(copy.expect("150=I 37=1-1 11=rests 39=0 151=5"), 17))
+                        .matches("[^-]+-1");
+
+                trader.send("{'type':'cancel','request':2,'symbol':'A-B','target':1}");
+                trader.send("{'type':'replace','request':3,'target':1," + buy + "'late'}");
+                expectCancelAndMissedReplace(copy);
+            }
+
+            test.ok("change-tick --instrument 11 --tick 5");
+            try (var copy = dropCopy(cluster, "LogonTag2=8015=0")) {
+                copy.awaitLogon().expect("150=0 55=A-B 11=rests");
+                expectCancelAndMissedReplace(copy);
+            }
+            try (var watcher = OpenVenueTest.logOn(cluster, watchKey(cluster), ",'last_report':0")) {
+                watcher.expect("{'type':'accepted','symbol':'A-B'}");
+            }
+        }
+    }
+
+    /** The replace's answer may overtake the cancel. */
+    private static void expectCancelAndMissedReplace(StockInitiator copy) throws InterruptedException {
+        String both = "55=A-B 38=5 44=10";
+        assertThat(List.of(copy.expect(both), copy.expect(both)))
+                .map(message -> StockInitiator.field(message, 11) + " " + StockInitiator.field(message, 150))
+                .containsExactlyInAnyOrder("rests 4", "late 0");
+        copy.expect(both + " 37=1-3 11=late 54=1 150=4 39=4 151=0 58=missed");
+        assertThat(copy.rejects).isEmpty();
+    }
+
+    private static StockInitiator dropCopy(Cluster cluster, String... settings) throws ConfigError {
+        return new StockInitiator(
+                cluster,
+                watchKey(cluster),
+                Stream.concat(Stream.of("ResetOnLogon=Y"), Stream.of(settings)).toArray(String[]::new));
+    }
+
+    private static Key watchKey(Cluster cluster) {
+        return OpenVenueTest.watchKey(cluster, 1);
+    }
+}
