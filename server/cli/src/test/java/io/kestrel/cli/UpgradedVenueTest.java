@@ -48,6 +48,8 @@ class UpgradedVenueTest {
                 feed.send("{'type':'subscribe','symbol':'I1','channel':'trades'}")
                         .expect("{'type':'trades'}");
 
+                dropCopy.expect("35=B");
+                dropCopy.expect("150=I 37=1-1 39=1 151=600 14=400");
                 assertThat(local.ok("bust --trade 1-1-1")).containsExactly("done");
                 dropCopy.expect("150=H 19=1-1-1 527=1-1-1 32=400 31=100 39=1 151=600 14=400");
                 buyer.expect(
