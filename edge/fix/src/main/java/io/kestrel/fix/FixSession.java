@@ -195,7 +195,11 @@ final class FixSession extends ApplicationAdapter {
         }
         awaitsSnapshot = true;
         snapshot.clear();
-        tell(REPORTS_LOST, NOT_KEPT, "The status of its orders follows.", "OrdStatus 3 means closed, with fills unknown.");
+        tell(
+                REPORTS_LOST,
+                NOT_KEPT,
+                "The status of its orders follows.",
+                "OrdStatus 3 means closed, with fills unknown.");
     }
 
     /** For a drop copy whose logon has not said which reports it has. */

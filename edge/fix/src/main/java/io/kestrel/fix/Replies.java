@@ -85,7 +85,8 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
 
     /** The same. Its ExecID is {@code execIdStart} and then the number. */
     Reply statusOfForeign(OmsReply.Order state, String execIdStart, long number) {
-        Reply status = now(execution(Ticket.foreign(account, generation, state), ExecType.ORDER_STATUS, execIdStart, number));
+        Reply status =
+                now(execution(Ticket.foreign(account, generation, state), ExecType.ORDER_STATUS, execIdStart, number));
         if (!state.clientOrderId().isEmpty()) {
             status.setString(ClOrdID.FIELD, state.clientOrderId());
         }

@@ -435,7 +435,8 @@ class FixSessionTest {
     void afterLostReportsAnotherProtocolsOrderGetsAStatusToo() throws Exception {
         firm.logOn(RESET).conversation().onReportsLost();
         var order = new OmsReply.Order(3, 1, true, 10, 4, 1, 0, "theirs");
-        firm.conversation().onSnapshot(new TraderMessage.Snapshot(3, 7, 9, List.of(order), List.of(), false, List.of()));
+        firm.conversation()
+                .onSnapshot(new TraderMessage.Snapshot(3, 7, 9, List.of(order), List.of(), false, List.of()));
 
         assertAre(firm.read("B8"), "35=B", "150=I 37=1-3 11=theirs 39=1 38=5 151=4");
     }

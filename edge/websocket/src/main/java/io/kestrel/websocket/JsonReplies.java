@@ -56,7 +56,9 @@ record JsonReplies(Listings listings, boolean folds) {
                 asset(json, listings.asset(report.asset))
                         .put("units", Long.toString(report.units))
                         .put("amount", listings.asset(report.asset).amount(report.units));
-            case MISSED -> named(json, report.clientOrderId()).put("symbol", listings.of(report.instrument).tradedAs());
+            case MISSED ->
+                named(json, report.clientOrderId())
+                        .put("symbol", listings.of(report.instrument).tradedAs());
             case RESENT -> place(json.put("outcome", report.outcome), report);
             case MISNUMBERED -> json.put("outcome", report.outcome).put("last_request", report.lastRequest);
             case LOGGED_IN, LOGIN_REFUSED, SESSION_ENDED, MARKET ->
@@ -139,7 +141,9 @@ record JsonReplies(Listings listings, boolean folds) {
     }
 
     private JsonMessage answer(JsonMessage json, Report report) {
-        return report.enteredInstrument == 0 ? named(json, report.clientOrderId()) : order(json, report.enteredOrder(), Listed::tradedAs);
+        return report.enteredInstrument == 0
+                ? named(json, report.clientOrderId())
+                : order(json, report.enteredOrder(), Listed::tradedAs);
     }
 
     private static JsonMessage named(JsonMessage json, String id) {

@@ -14,7 +14,14 @@ import java.math.RoundingMode;
  * @param tradedAs the symbol that it was listed with, which its reports keep after another instrument has taken that
  */
 public record Listed(
-        int id, String symbol, String tradedAs, Step priceStep, Step quantityStep, int base, int matchingGroup, boolean retired) {
+        int id,
+        String symbol,
+        String tradedAs,
+        Step priceStep,
+        Step quantityStep,
+        int base,
+        int matchingGroup,
+        boolean retired) {
     /** Stands for a symbol that is not listed. Order management refuses its ID. */
     public static final Listed UNKNOWN = new Listed(0, "?", "?", Step.ONE, Step.ONE, 0, 0, false);
 

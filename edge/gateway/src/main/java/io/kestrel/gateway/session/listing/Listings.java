@@ -85,7 +85,8 @@ public final class Listings {
     public boolean canShow(Report report) {
         return switch (report.kind) {
             case FILL, CANCELLED, REDUCED, AMENDED, BUSTED -> byId.containsKey(report.instrument);
-            case ACCEPTED, REFUSED, MISSED -> report.enteredInstrument == 0 || byId.containsKey(report.enteredInstrument);
+            case ACCEPTED, REFUSED, MISSED ->
+                report.enteredInstrument == 0 || byId.containsKey(report.enteredInstrument);
             case TRANSFERRED -> assetsById.containsKey(report.asset);
             default -> true;
         };
@@ -126,7 +127,8 @@ public final class Listings {
             waiting = new LinkedHashSet<>();
             group.call(new OmsCall.GetVenue(), reply -> {
                 if (reply instanceof OmsReply.Venue venue) {
-                    boolean isCurrent = venue.instruments() == byId.size() && venue.assetDefinitions() == assetDefinitions;
+                    boolean isCurrent =
+                            venue.instruments() == byId.size() && venue.assetDefinitions() == assetDefinitions;
                     assetDefinitions = venue.assetDefinitions();
                     if (isCurrent) {
                         finish(round);
@@ -146,7 +148,13 @@ public final class Listings {
             }
             pages.add(page);
             if (page.more()) {
-                readAfter(page.listings().get(page.listings().size() - 1).instrument().id(), pages, round);
+                readAfter(
+                        page.listings()
+                                .get(page.listings().size() - 1)
+                                .instrument()
+                                .id(),
+                        pages,
+                        round);
             } else {
                 take(pages);
                 finish(round);

@@ -54,6 +54,22 @@ class ListingsTest {
 
     private OmsReply venue() {
         return new OmsReply.Venue(
-                1, 6, 0, TradingState.OPEN, List.of(), symbols.size(), 0, 0, 0, 0, 0, 0, 0, 1, List.of(), false, definitions.size());
+                1,
+                6,
+                0,
+                TradingState.OPEN,
+                List.of(),
+                symbols.size(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                1,
+                List.of(),
+                false,
+                definitions.size());
     }
 }
