@@ -74,10 +74,8 @@ public final class Broadcast {
             finishEasing(new SetTrading(open.instrument(), TradingState.OPEN));
             awaitCaches();
         } else if (change instanceof OmsChange.Relist relist) {
-            atOnce(1, first -> {
-                first.change(relist);
-                first.awaitMatching(relist.instrument());
-            });
+            groups.get(0).change(relist);
+            atOnce(1, first -> first.awaitMatching(relist.instrument()));
             copyMarket();
         } else {
             atOnce(groups.size(), group -> group.change(change));

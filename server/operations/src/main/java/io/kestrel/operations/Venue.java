@@ -140,7 +140,12 @@ public final class Venue {
 
     /** Changes a symbol's tick or lot, as {@link OmsChange.Relist} says, and returns the listing that has the symbol afterwards. */
     public OmsReply.Listing relist(int instrument, String tick, String lot) {
-        changeEverywhere(new OmsChange.Relist(instrument, tick, lot));
+        try {
+            changeEverywhere(new OmsChange.Relist(instrument, tick, lot));
+        } catch (OmsClient.Refused e) {
+            // The first group has judged the tick and the lot, and has changed nothing.
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
         Map<Integer, Integer> heirs = pagesOf(groups.get(0)).stream()
                 .flatMap(page -> page.moves().stream())
                 .collect(Collectors.toMap(OmsReply.SymbolMove::from, OmsReply.SymbolMove::to));
