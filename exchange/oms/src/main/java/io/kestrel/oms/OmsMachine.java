@@ -77,6 +77,7 @@ public final class OmsMachine implements Machine {
     private final Logins sessions;
     private final Leases leases;
     private final BatchDispatcher dispatcher;
+    private final ChangeWriter changes;
     private final Settlement settlement;
     private final BustDesk busts;
     private final Administration administration;
@@ -88,19 +89,20 @@ public final class OmsMachine implements Machine {
 
     private ToLongFunction<String> receivedIds = stream -> 0;
 
+    /** Each part makes its arrays as it is built, and stored images have them in that order. So the order here must never change. */
     public OmsMachine(int group, Outboxes outboxes) {
         this.group = group;
         Reporter reporter = new Reporter(state, outboxes.named(Streams.reports(group)));
         matching = new MatchingLink(group, state, outboxes);
         record = new RecordParts(state, outboxes.named(Streams.requests(group)));
         receipts = new Receipts(group, state, reporter, record, matching, this::onBustStep, this::onSettings);
-        Outbox trades = outboxes.named(Streams.trades(group));
-        ChangeWriter changes = new ChangeWriter(state, outboxes.named(Streams.changes(group)), trades);
-        sessions = new Logins(state, matching, reporter, changes);
+        sessions = new Logins(state, matching, reporter, this::publish);
         Treasury treasury = new Treasury(group, state);
         leases = sessions.leases();
         dispatcher = new BatchDispatcher(
                 state, new RequestDesk(state, matching, reporter, sessions, record.writer), sessions);
+        Outbox trades = outboxes.named(Streams.trades(group));
+        changes = new ChangeWriter(state, outboxes.named(Streams.changes(group)), trades);
         settlement = new Settlement(group, state, receipts, reporter, trades, changes, record.writer);
         busts = new BustDesk(group, state, matching, changes, reporter, settlement);
         administration = new Administration(state, treasury, sessions, matching, changes, reporter, busts);
@@ -258,6 +260,10 @@ public final class OmsMachine implements Machine {
 
     private void onBustStep(Notice.BustStep step, long timeMs) {
         busts.onStep(step, timeMs);
+    }
+
+    private void publish(OmsReply.AuditEntry entry) {
+        changes.write(entry, List.of());
     }
 
     private void onSettings(Settings settings, long timeMs) {

@@ -1,7 +1,8 @@
 package io.kestrel.oms.sessions;
 
+import io.kestrel.protocol.OmsReply;
+import java.util.function.Consumer;
 import io.kestrel.oms.memory.ShortTable;
-import io.kestrel.oms.output.ChangeWriter;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.runs.Incoming;
 import io.kestrel.oms.tables.Accounts;
@@ -45,7 +46,7 @@ public final class BrokerLogins {
     private static final int SESSION_WORDS = 9;
 
     private final OmsState state;
-    private final ChangeWriter changes;
+    private final Consumer<OmsReply.AuditEntry> changes;
     private final Accounts accounts;
     private final Revocations revocations;
     private final Reporter reporter;
@@ -57,7 +58,7 @@ public final class BrokerLogins {
 
     private final LongArray logins;
 
-    BrokerLogins(OmsState state, Reporter reporter, ChangeWriter changes, Logins traders) {
+    BrokerLogins(OmsState state, Reporter reporter, Consumer<OmsReply.AuditEntry> changes, Logins traders) {
         this.state = state;
         this.changes = changes;
         accounts = state.accounts;
@@ -191,9 +192,7 @@ public final class BrokerLogins {
             if (state.venue.hasRules6()) {
                 // It takes rights away, so a recovery must see it as it sees a revocation.
                 Identity key = keyOf(claims, claims.size() - 1);
-                changes.write(
-                        state.auditTrail.add(traders.leases().logTimeMs(), key, BrokerClaim.actionOf(key), ""),
-                        List.of());
+                changes.accept(state.auditTrail.add(traders.leases().logTimeMs(), key, BrokerClaim.actionOf(key), ""));
             }
         }
     }

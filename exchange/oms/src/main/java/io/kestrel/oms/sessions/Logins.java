@@ -1,6 +1,7 @@
 package io.kestrel.oms.sessions;
 
-import io.kestrel.oms.output.ChangeWriter;
+import io.kestrel.protocol.OmsReply;
+import java.util.function.Consumer;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.tables.Accounts;
@@ -46,7 +47,7 @@ public final class Logins {
     /** By slot: {@link #owedBeforeRestore(int, Submission)} of the latest client, when it came. */
     private final LongArray owedBeforeRestore;
 
-    public Logins(OmsState state, MatchingLink matching, Reporter reporter, ChangeWriter changes) {
+    public Logins(OmsState state, MatchingLink matching, Reporter reporter, Consumer<OmsReply.AuditEntry> changes) {
         this.state = state;
         accounts = state.accounts;
         windows = state.windows;
