@@ -1,7 +1,5 @@
 package io.kestrel.oms.sessions;
 
-import io.kestrel.protocol.OmsReply;
-import java.util.function.Consumer;
 import io.kestrel.oms.memory.ShortTable;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.runs.Incoming;
@@ -11,12 +9,13 @@ import io.kestrel.oms.tables.Revocations;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Submission;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
-import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Brokers' sessions, each for a range of accounts. They keep the accounts' own numbers and resend windows, and have no row for an

@@ -1,7 +1,5 @@
 package io.kestrel.oms.sessions;
 
-import io.kestrel.protocol.OmsReply;
-import java.util.function.Consumer;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.tables.Accounts;
@@ -17,11 +15,13 @@ import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.FoldedNumbers;
 import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.Submission;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
+import java.util.function.Consumer;
 
 /** Logins, which fence each other, and the ends of sessions. An account has at most one live session. */
 public final class Logins {
