@@ -7,6 +7,7 @@ import io.kestrel.client.StreamReader;
 import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.kafka.topic.TopicAudit;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Position;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +46,25 @@ class KafkaLivesTest extends KafkaScenario {
         assertThat(bus.idBeforeNext(STREAM, 50, TIMEOUT)).isEqualTo(50);
         assertThat(bus.audit(STREAM, TIMEOUT)).isEqualTo(new TopicAudit(Optional.empty(), Optional.of(Position.START)));
         assertTopicIsHistoryThrough(300);
+    }
+
+    @Test
+    void aSequelIsKeptWholeWhileAConsumerIsInTheClosedTopic() {
+        register("risk");
+        publishAndStop(1, 100);
+        publish(node(2, 1).fence(), 200);
+        bus.confirmConsumers(STREAM, new Epoch(settings.cluster(), 2, 1), TIMEOUT);
+
+        // Each sweep logs the positions and then deletes, so the first has ended once the second has begun.
+        for (long id : List.of(49L, 50L)) {
+            commit("risk", id);
+            await(() -> log.registry.find("risk").orElseThrow().id() == id, () -> "a sweep");
+        }
+
+        assertThat(trimmedId()).isZero();
+        readThrough(bus.read(STREAM, Chain.after(HISTORY.at(50))), 50, 200);
+        commit("risk", 150);
+        await(() -> trimmedId() == 149, () -> "a deletion");
     }
 
     @Test
@@ -97,5 +117,9 @@ class KafkaLivesTest extends KafkaScenario {
 
         log.ownsNames = true;
         publish(restored, 200);
+    }
+
+    private long trimmedId() {
+        return bus.call(new BusCall.Describe(STREAM), TIMEOUT).trimmed().id();
     }
 }

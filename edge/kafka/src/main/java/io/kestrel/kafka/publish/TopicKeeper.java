@@ -3,6 +3,7 @@ package io.kestrel.kafka.publish;
 import io.kestrel.client.KestrelException;
 import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.kafka.broker.ReportedSettings;
+import io.kestrel.kafka.broker.TopicName;
 import io.kestrel.kafka.broker.Topics;
 import io.kestrel.kafka.consumers.ConsumerTables;
 import io.kestrel.kafka.consumers.Consumers;
@@ -187,7 +188,11 @@ final class TopicKeeper implements AutoCloseable {
                 .map(old -> old.position().id())
                 .orElse(0L);
         long keptId = Math.min(consumedId, oldId);
-        long keptOffset = keptId == 0 ? startOffset : Math.min(youngOffset, watch.offsetBefore(keptId));
+        if (keptId < TopicName.of(partition.topic()).firstId()) {
+            // Readers take any deletion here, even of a fence's records, to mean that the closed topics have gone too.
+            return;
+        }
+        long keptOffset = Math.min(youngOffset, watch.offsetBefore(keptId));
         Optional<TopicRecord> kept = keptOffset > startOffset
                 ? probe.first(partition, keptOffset, probe.stableOffset(partition))
                 : Optional.empty();
