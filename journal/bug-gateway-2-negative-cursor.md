@@ -13,4 +13,7 @@ because its orders might otherwise never be cancelled. A simulated link throws t
 
 **Test.** `BrokerSessionsTest.aCursorBeforeTheStreamsStartIsMalformedAndOustsNobody`, `TraderPortTest.anExceptionInWorkForOneSessionEndsOnlyThat` and `TextConnectionTest.anExceptionInATurnEndsOnlyThatConnection`.
 
+`ExtremeFieldsTest` gives each field of each binary message seven extreme values, as a trader, a watcher and a broker. On the old code it finds this bug, and no other.
+Two cases in `TextFuzzTest` do the same over FIX and WebSocket, and found nothing. The first version of the FIX case waited for minutes, because it left a ResendRequest unanswered.
+
 **Cost.** A `try` around each report, and one more object for each timer or call of a session.

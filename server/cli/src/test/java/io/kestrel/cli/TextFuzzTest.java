@@ -1,5 +1,11 @@
 package io.kestrel.cli;
 
+import java.net.SocketTimeoutException;
+import java.util.regex.Pattern;
+import java.util.concurrent.CompletionException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.platform.Scope;
+import io.kestrel.platform.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.NodeConfig;
@@ -58,6 +64,43 @@ class TextFuzzTest {
             "'type':'get_balances'|'after':0|'id':3",
             "'type':'get_order'|'request':#");
 
+    private static final List<String> EXTREMES =
+            List.of("-1", "0", "2147483647", "2147483648", "9223372036854775807", "9223372036854775808", "1e999");
+    private static final List<String> EXTREME_TIMES = List.of("00000101-00:00:00", "99991231-23:59:60.999");
+    private static final Pattern LAST_WORD = Pattern.compile("112=last|\u000135=[25]\u0001");
+    private static final String FIX_LOGON = "A|98=0|108=30|141=Y|789=1|8013=Y|8014=5000|8015=0|8016=Y";
+    private static final List<String> WHOLE_FIX = List.of(
+            "D|43=Y|122=@|11=#|1=a|55=I1|54=1|40=4|44=5|99=5|38=9|59=6|126=20990101-00:00:00|8017=1|854=0|423=2|60=@",
+            "D|11=#|55=I1|54=1|40=1|152=50|15=1|60=@",
+            "G|11=#|41=first|55=I1|54=1|40=2|44=5|38=4|18=6|60=@",
+            "F|11=#|41=none|55=I1|54=1|38=1|60=@",
+            "q|11=#|530=1|55=I2|60=@",
+            "H|11=first|55=I1|54=1|790=s",
+            "0|112=confirm-3",
+            "2|7=1|16=0",
+            "3|45=1",
+            "4|123=Y|36=4");
+    private static final String JSON_LOGON =
+            "'type':'logon'|'client':#|'attempt':1|'heartbeat_ms':60000|'clock_ms':1|'markets':true";
+    private static final List<String> WHOLE_JSON = List.of(
+            "'type':'new'|'request':#|'symbol':'I1'|'side':'buy'|'price':'5'|'quantity':'9'|'stop_price':'5'"
+                    + "|'deadline_ms':600000|'expires_ms':4000000000000|'client_order_id':'a'",
+            "'type':'new'|'request':#|'symbol':'DEC/USD'|'side':'buy'|'market':true|'cash':'5'",
+            "'type':'amend'|'request':#|'symbol':'I1'|'target':1|'price':'5'|'quantity':'9'",
+            "'type':'replace'|'request':#|'symbol':'I1'|'target':1|'side':'buy'|'price':'5'|'quantity':'9'",
+            "'type':'reduce'|'request':#|'symbol':'I1'|'target':1|'quantity':'9'",
+            "'type':'cancel'|'request':#|'symbol':'I1'|'target':1",
+            "'type':'cancel_all'|'request':#|'symbol':'I1'",
+            "'type':'heartbeat'|'clock_ms':2",
+            "'type':'subscribe'|'symbol':'I1'|'channel':'book'",
+            "'type':'get_instruments'|'after':0|'id':3",
+            "'type':'get_assets'|'after':0",
+            "'type':'get_balances'|'after':0",
+            "'type':'get_orders'|'after':0",
+            "'type':'get_order'|'request':1");
+
+    private final HttpClient client = HttpClient.newHttpClient();
+    private int unique;
     private AccessCluster venue;
     private NodeConfig gateway;
 
@@ -115,6 +158,117 @@ class TextFuzzTest {
             }
         }
         assertThat(venue.cluster.process(gateway.name()).isRunning()).isTrue();
+    }
+
+    @Test
+    void extremeValuesInEachFixField() throws IOException {
+        String key = "|554=" + Keys.format(venue.cluster.tradeKey(6));
+        for (String logon : withEachExtreme(FIX_LOGON, "=")) {
+            converse(logon + key, List.of());
+        }
+        for (String whole : WHOLE_FIX) {
+            List<String> messages = withEachExtreme(whole, "=");
+            if (Character.isLetter(whole.charAt(0)) && !whole.contains("122=")) {
+                assertThat(converse(FIX_LOGON + key, messages)).as(whole).contains("112=last");
+            } else {
+                // Any of these may end the session.
+                for (String message : messages) {
+                    assertThat(converse(FIX_LOGON + key, List.of(message))).as(message).contains("35=A");
+                }
+            }
+        }
+        assertNothingThrew();
+    }
+
+    @Test
+    void extremeValuesInEachJsonField() throws Exception {
+        String trader = "|'key':'" + Keys.format(venue.cluster.tradeKey(7)) + "'";
+        String broker = "|'key':'" + Keys.format(venue.cluster.key(new Identity(Scope.BROKER, "15-16", 1))) + "'";
+        for (String logon : withEachExtreme(JSON_LOGON + "|'last_report':0|'stream_id':0", ":")) {
+            exchange(logon + trader, "");
+        }
+        for (String logon : withEachExtreme("'type':'logon'|'first_account':15|'last_account':16|'cursor':'start'", ":")) {
+            exchange(logon + broker, "");
+        }
+        for (String whole : WHOLE_JSON) {
+            for (String message : withEachExtreme(whole, ":")) {
+                exchange(JSON_LOGON + trader, message);
+            }
+        }
+        for (String message : withEachExtreme("'type':'get_numbers'|'account':15|'last_account':16", ":")) {
+            exchange(JSON_LOGON + broker, message);
+        }
+        assertNothingThrew();
+    }
+
+    private void assertNothingThrew() throws IOException {
+        assertThat(venue.cluster.process(gateway.name()).isRunning()).isTrue();
+        assertThat(venue.cluster.process(gateway.name()).log()).content().doesNotContain("it caused");
+    }
+
+    /** Returns what the gateway says until it answers a last test request, asks for a resend, or ends the session. */
+    private String converse(String logon, List<String> messages) throws IOException {
+        StringBuilder text = new StringBuilder(fixMessage(1, logon));
+        text.append(fixMessage(2, "D|11=first|55=I1|54=1|40=2|44=5|38=9|60=@"));
+        int sequence = 3;
+        for (String message : messages) {
+            text.append(fixMessage(sequence++, message.replace("#", "x" + unique++)));
+        }
+        text.append(fixMessage(sequence, "1|112=last"));
+        StringBuilder heard = new StringBuilder();
+        try (Socket socket = new Socket(gateway.address().host(), gateway.ports().fix())) {
+            socket.setSoTimeout(20_000);
+            socket.getOutputStream().write(text.toString().getBytes(StandardCharsets.ISO_8859_1));
+            byte[] bytes = new byte[1 << 16];
+            for (int count = 0; count >= 0 && !LAST_WORD.matcher(heard).find(); ) {
+                count = socket.getInputStream().read(bytes);
+                heard.append(new String(bytes, 0, Math.max(0, count), StandardCharsets.ISO_8859_1));
+            }
+        } catch (SocketException reset) {
+            // The gateway closed with some of it unread.
+        } catch (SocketTimeoutException silence) {
+            throw new AssertionError(text + " got only " + heard, silence);
+        }
+        return heard.toString();
+    }
+
+    /** The session must go on to answer a query, or be closed with a cause that lies with the trader. */
+    private void exchange(String logon, String message) throws Exception {
+        try (JsonTrader json = new JsonTrader(client, "ws://127.0.0.1:" + gateway.ports().webSocket())) {
+            json.send("{" + logon.replace("#", "" + ++unique).replace('|', ',') + "}");
+            JsonNode heard = json.expect("{}");
+            if (!heard.has("cause")) {
+                if (!message.isEmpty()) {
+                    String next = "" + (heard.path("last_request").asLong() + 1);
+                    json.send("{" + message.replace("#", next).replace('|', ',') + "}");
+                }
+                try {
+                    json.send("{'type':'get_assets','id':77}");
+                } catch (CompletionException closed) {
+                    // Its cause has come, or is on its way.
+                }
+            }
+            while (!heard.path("type").asText().equals("closed") && heard.path("id").asLong() != 77) {
+                heard = json.expect("{}");
+            }
+            assertThat(heard.path("cause").asText()).as("%s after %s", heard, message).isNotEqualTo("unavailable");
+        }
+    }
+
+    /** The message with each of its fields in turn at each extreme, in quotes where that field has them. */
+    private static List<String> withEachExtreme(String message, String separator) {
+        List<String> fields = List.of(message.split("\\|"));
+        List<String> spoilt = new ArrayList<>();
+        for (int at = 1; at < fields.size(); at++) {
+            String[] field = fields.get(at).split(separator, 2);
+            String quote = field[1].startsWith("'") ? "'" : "";
+            for (String extreme : field[1].matches("@|2099.*") ? EXTREME_TIMES : EXTREMES) {
+                List<String> changed = new ArrayList<>(fields);
+                changed.set(at, field[0] + separator + quote + extreme + quote);
+                spoilt.add(String.join("|", changed));
+            }
+        }
+        return spoilt;
     }
 
     /** Gives one field an odd value, or drops one, or repeats one, or leaves all alone. */
