@@ -1,18 +1,16 @@
 package io.kestrel.cli;
 
-import java.net.SocketTimeoutException;
-import java.util.regex.Pattern;
-import java.util.concurrent.CompletionException;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.kestrel.platform.Scope;
-import io.kestrel.platform.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -22,6 +20,8 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -173,7 +173,9 @@ class TextFuzzTest {
             } else {
                 // Any of these may end the session.
                 for (String message : messages) {
-                    assertThat(converse(FIX_LOGON + key, List.of(message))).as(message).contains("35=A");
+                    assertThat(converse(FIX_LOGON + key, List.of(message)))
+                            .as(message)
+                            .contains("35=A");
                 }
             }
         }
@@ -187,7 +189,8 @@ class TextFuzzTest {
         for (String logon : withEachExtreme(JSON_LOGON + "|'last_report':0|'stream_id':0", ":")) {
             exchange(logon + trader, "");
         }
-        for (String logon : withEachExtreme("'type':'logon'|'first_account':15|'last_account':16|'cursor':'start'", ":")) {
+        for (String logon :
+                withEachExtreme("'type':'logon'|'first_account':15|'last_account':16|'cursor':'start'", ":")) {
             exchange(logon + broker, "");
         }
         for (String whole : WHOLE_JSON) {
@@ -216,7 +219,8 @@ class TextFuzzTest {
         }
         text.append(fixMessage(sequence, "1|112=last"));
         StringBuilder heard = new StringBuilder();
-        try (Socket socket = new Socket(gateway.address().host(), gateway.ports().fix())) {
+        try (Socket socket =
+                new Socket(gateway.address().host(), gateway.ports().fix())) {
             socket.setSoTimeout(20_000);
             socket.getOutputStream().write(text.toString().getBytes(StandardCharsets.ISO_8859_1));
             byte[] bytes = new byte[1 << 16];
@@ -234,7 +238,8 @@ class TextFuzzTest {
 
     /** The session must go on to answer a query, or be closed with a cause that lies with the trader. */
     private void exchange(String logon, String message) throws Exception {
-        try (JsonTrader json = new JsonTrader(client, "ws://127.0.0.1:" + gateway.ports().webSocket())) {
+        try (JsonTrader json =
+                new JsonTrader(client, "ws://127.0.0.1:" + gateway.ports().webSocket())) {
             json.send("{" + logon.replace("#", "" + ++unique).replace('|', ',') + "}");
             JsonNode heard = json.expect("{}");
             if (!heard.has("cause")) {
@@ -248,10 +253,13 @@ class TextFuzzTest {
                     // Its cause has come, or is on its way.
                 }
             }
-            while (!heard.path("type").asText().equals("closed") && heard.path("id").asLong() != 77) {
+            while (!heard.path("type").asText().equals("closed")
+                    && heard.path("id").asLong() != 77) {
                 heard = json.expect("{}");
             }
-            assertThat(heard.path("cause").asText()).as("%s after %s", heard, message).isNotEqualTo("unavailable");
+            assertThat(heard.path("cause").asText())
+                    .as("%s after %s", heard, message)
+                    .isNotEqualTo("unavailable");
         }
     }
 

@@ -80,9 +80,11 @@ class ExtremeFieldsTest {
     private void requireAnswer(Raw raw, String sent) {
         floor.await(sent + " is answered", () -> !raw.messages.isEmpty());
         raw.send(new TraderMessage.Query(LAST_CALL, new OmsCall.GetAssets(0)));
-        floor.await(sent + " is followed by a reply or a close", () -> raw.messages.stream()
-                .anyMatch(message -> message instanceof TraderMessage.Closed
-                        || (message instanceof TraderMessage.Reply reply && reply.call() == LAST_CALL)));
+        floor.await(
+                sent + " is followed by a reply or a close",
+                () -> raw.messages.stream()
+                        .anyMatch(message -> message instanceof TraderMessage.Closed
+                                || (message instanceof TraderMessage.Reply reply && reply.call() == LAST_CALL)));
         floor.world.runFor(5 * World.MILLIS);
         for (TraderMessage message : raw.messages) {
             if (message instanceof TraderMessage.Closed closed) {
