@@ -80,6 +80,16 @@ public final class Ports {
         }
     }
 
+    /** Whether a local node could listen now. If so it does not run, whatever a proxy in front of it does. */
+    public static boolean areFree(NodeConfig node) {
+        try {
+            requireFree(node);
+            return true;
+        } catch (KestrelException taken) {
+            return false;
+        }
+    }
+
     public static void requireFree(NodeConfig node) {
         for (Address reached : node.addresses()) {
             Address address = node.listening(reached.port());

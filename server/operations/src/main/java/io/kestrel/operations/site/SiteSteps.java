@@ -7,6 +7,7 @@ import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.operations.StatusSurvey;
+import io.kestrel.operations.process.Ports;
 import io.kestrel.operations.setup.Startup;
 import io.kestrel.operations.standby.KeeperFolder;
 import io.kestrel.protocol.BusCall;
@@ -56,8 +57,12 @@ public record SiteSteps(Cluster cluster) {
      * frozen or cut off, so it needs the operator's word.
      */
     public void requireStoppedElsewhere(List<NodeConfig> nodes, Set<String> saidStopped) throws IOException {
-        List<NodeState> others =
-                ask(nodes).stream().filter(node -> node.pid() == 0).toList();
+        List<NodeState> others = new ArrayList<>();
+        for (NodeState node : ask(nodes)) {
+            if (node.pid() == 0 && (answers(node) || !cluster.isLocal(node.config()) || !Ports.areFree(node.config()))) {
+                others.add(node);
+            }
+        }
         refuseFor(namesOf(others, SiteSteps::answers), "Stop them");
         List<String> silent =
                 namesOf(others, node -> node.role().equals("unreachable") && !saidStopped.contains(node.name()));
