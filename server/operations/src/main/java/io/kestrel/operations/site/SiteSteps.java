@@ -59,7 +59,8 @@ public record SiteSteps(Cluster cluster) {
     public void requireStoppedElsewhere(List<NodeConfig> nodes, Set<String> saidStopped) throws IOException {
         List<NodeState> others = new ArrayList<>();
         for (NodeState node : ask(nodes)) {
-            if (node.pid() == 0 && (answers(node) || !cluster.isLocal(node.config()) || !Ports.areFree(node.config()))) {
+            if (node.pid() == 0
+                    && (answers(node) || !cluster.isLocal(node.config()) || !Ports.areFree(node.config()))) {
                 others.add(node);
             }
         }
