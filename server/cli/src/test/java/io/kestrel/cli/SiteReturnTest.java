@@ -62,6 +62,7 @@ class SiteReturnTest {
     void withASilentKeeperAReplicaStartsOnALeadersWordOrOnceOnTheOperators() throws IOException {
         try (TestCluster local = new TestCluster(dir).up("--replicas 1 --standby")) {
             awaitNotes(local);
+            assertThat(Files.readString(local.process("keeper-standby").log())).doesNotContain("gives only its status");
             local.ok("stop keeper-standby");
             local.ok("stop oms-1-a");
             local.ok("start oms-1-a");

@@ -115,7 +115,7 @@ record NodeStart(
                 Runtime.getRuntime().halt(1);
             };
             watch().onOvertaken(exit);
-            SiteWatch sites = loop.call(() -> new SiteWatch(loop, config(), key(), exit));
+            SiteWatch sites = loop.call(() -> new SiteWatch(loop, config(), node, key(), exit));
             sites.awaitFirstRound();
             if (node.isReplica()) {
                 awaitLeaveToServe(sites);

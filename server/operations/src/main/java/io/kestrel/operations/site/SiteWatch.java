@@ -27,6 +27,10 @@ public final class SiteWatch {
     private final ClusterConfig config;
     private final Sites sites;
     private final Key key;
+
+    /** Only a replica needs its answer, and a keeper refuses the other nodes' keys. */
+    private final boolean asksKeeper;
+
     private final Consumer<String> onPromoted;
     private final List<NodeConnection> connections = new ArrayList<>();
     private final Map<NodeConfig, Integer> connectionOf = new HashMap<>();
@@ -36,11 +40,12 @@ public final class SiteWatch {
     private volatile boolean vouchedFor;
 
     /** Call it on the loop. {@code onPromoted} must end the process. */
-    public SiteWatch(Platform platform, ClusterConfig config, Key key, Consumer<String> onPromoted) {
+    public SiteWatch(Platform platform, ClusterConfig config, NodeConfig own, Key key, Consumer<String> onPromoted) {
         this.platform = platform;
         this.config = config;
         this.sites = config.sites();
         this.key = key;
+        this.asksKeeper = own.isReplica();
         this.onPromoted = onPromoted;
         firstRound = askOtherSite();
         platform.add(nowNs -> {
@@ -85,7 +90,7 @@ public final class SiteWatch {
         askedNs = platform.nanoTime();
         return CompletableFuture.allOf(config.everyNode().stream()
                 .filter(node -> sites.of(node).equals(sites.standby()))
-                .filter(node -> node.isKeeper() || node.group().equals("oms-1"))
+                .filter(node -> node.isKeeper() ? asksKeeper : node.group().equals("oms-1"))
                 .map(this::ask)
                 .toArray(CompletableFuture[]::new));
     }
