@@ -22,6 +22,8 @@ final class PostgresDatabase extends Database {
             "targetServerType", "primary",
             // In seconds, for the login at a frozen host, whose kernel still takes the connection.
             "socketTimeout", "5",
+            // So that the timeouts hold for writes too.
+            "socketFactory", TimedSockets.class.getName(),
             // A statement that is prepared on the server belongs to one session.
             "prepareThreshold", "0",
             // So that the server plans one statement for many changes.

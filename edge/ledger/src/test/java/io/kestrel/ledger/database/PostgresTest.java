@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import java.nio.charset.StandardCharsets;
+import org.postgresql.copy.CopyIn;
+import org.postgresql.PGConnection;
 import io.kestrel.ledger.GeneratedBus;
 import io.kestrel.testkit.PortBlock;
 import java.net.InetAddress;
@@ -221,6 +224,23 @@ class PostgresTest extends PostgresContract {
 
             assertTimeoutPreemptively(
                     Duration.ofSeconds(30), () -> both.connect().close());
+        }
+    }
+
+    @Test
+    void aServerThatStopsReadingDuringACopyIsGivenUp() throws SQLException {
+        try (Connection connection = Database.at(url()).connect()) {
+            Sql.update(connection, "CREATE TEMP TABLE stuck (line text CHECK (pg_sleep(120)::text = ''))");
+            CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY stuck FROM STDIN");
+            connection.setNetworkTimeout(Runnable::run, 1_000);
+            byte[] lines = "line\n".repeat(200_000).getBytes(StandardCharsets.UTF_8);
+
+            assertTimeoutPreemptively(Duration.ofSeconds(50), () -> assertThatThrownBy(() -> {
+                        for (int megabytes = 0; megabytes < 1_000; megabytes++) {
+                            copy.writeToCopy(lines, 0, lines.length);
+                        }
+                    })
+                    .isInstanceOf(SQLException.class));
         }
     }
 
