@@ -6,8 +6,8 @@ Found by a model that tested the ledger of 0.5.0.
 
 **Cause.** One part before the cut-off was kept, and a quiet venue's last census can be far older.
 
-**Fix.** `Retention` keeps all from the last census that had ended by the cut-off, for each matching group. Copying starts there too, so that an emptied ledger gets it. A census every day was not chosen, as it would not cover what is already recorded.
+**Fix.** `Retention` keeps all from the last census that had ended by the cut-off, for each matching group. Copying starts there too, so that an emptied ledger gets it. That alone left a quiet venue deleting nothing, so under rules 6 a group that has had any traffic takes a census each day, and in each part while it has at most 1,024 orders.
 
-**Cost.** Parts outlive the retention until a later census is old enough.
+**Cost.** Parts outlive the retention by up to a day, or under rules 5 until the next census. Each open order is written once a day.
 
-**Test.** `RecordGapsTest.theRetentionKeepsTheCensusThatLaterBooksNeed`. `RecorderTest.oldPartsGoOnlyWhenBothClocksSaySoAndAreNotCopiedBack` had expected the only census to go, so its days now trade enough to have one each.
+**Test.** `RecordGapsTest.theRetentionKeepsTheCensusThatLaterBooksNeed` and `aQuietVenueTakesTheCensusesThatLetOldPartsGoAndAnIdleOneDoesNot`. `RecorderTest.oldPartsGoOnlyWhenBothClocksSaySoAndAreNotCopiedBack` had expected the only census to go, so its days now trade enough to have one each.

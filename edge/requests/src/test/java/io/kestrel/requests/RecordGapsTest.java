@@ -31,7 +31,7 @@ final class RecordGapsTest {
     @TempDir
     Path folder;
 
-    private final TestVenue venue = new TestVenue(1, 5);
+    private TestVenue venue = new TestVenue(1, 5);
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -184,6 +184,34 @@ final class RecordGapsTest {
         for (TestCopy each : List.of(copy, emptied)) {
             assertThat(bids(each, venue.timeMs - 23 * HOUR_MS, false)).isEqualTo(Map.of(50L, BigInteger.valueOf(637)));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 2_000})
+    void aQuietVenueTakesTheCensusesThatLetOldPartsGoAndAnIdleOneDoesNot(int orders) throws IOException {
+        venue = new TestVenue(1, 6);
+        long startMs = venue.timeMs;
+        rest(orders);
+        for (int hour = 0; hour < 72; hour++) {
+            venue.timeMs += HOUR_MS;
+            rest(1);
+            venue.timeMs += 100;
+            rest(1);
+        }
+        TestCopy copy = copy("a").catchUp();
+        copy.curate(1, venue.timeMs);
+        assertThat(copy.shelf.sealedParts().first().firstMs())
+                .isGreaterThan(startMs + (orders < 1_000 ? 44 : 24) * HOUR_MS);
+        assertThat(bids(copy, venue.timeMs - 23 * HOUR_MS, false))
+                .isEqualTo(Map.of(50L, BigInteger.valueOf(orders + 2 * 49L)));
+
+        List<Long> lastIds = new ArrayList<>();
+        for (int day = 0; day < 6; day++) {
+            venue.timeMs += DAY_MS;
+            seal();
+            lastIds.add(venue.upstream(1).state().lastId());
+        }
+        assertThat(lastIds.get(5)).isEqualTo(lastIds.get(3));
     }
 
     @Test

@@ -72,7 +72,7 @@ final class RecordPropertyTest {
     @MethodSource("seeds")
     void answersAreExactOrErrorsAndNoHeldRowGoes(long seed) throws IOException {
         random = new SplittableRandom(seed);
-        venue = new TestVenue(seed, 5);
+        venue = new TestVenue(seed, 5 + (int) seed % 2);
         IntStream.rangeClosed(1, TestVenue.GROUPS)
                 .forEach(group -> witnesses.add(new TestCopy(venue, folder.resolve("witness"), group)));
         for (int ledger = 0; ledger < 3; ledger++) {
@@ -315,6 +315,8 @@ final class RecordPropertyTest {
     private static List<long[]> read(RequestRecord record, PartTable table, long fromMs, long toMs) {
         List<long[]> rows = new ArrayList<>();
         new AccountRecord(record, ACCOUNT).read(table, OptionalLong.of(fromMs), toMs, rows::add);
+        // A branch that the cluster lost may have had a census.
+        rows.removeIf(row -> table == PartTable.RESULTS && Results.isCensus(row));
         return rows;
     }
 

@@ -25,6 +25,7 @@ public final class RecordParts {
     /** So many messages for each order lie between two censuses. A past book is rebuilt from as many. */
     private static final int CENSUS_SPACING = 32;
 
+    private static final int FEW_ORDERS = 1_024;
     private static final int CENSUS_ORDERS_A_MS = 64;
     private static final int CENSUS_SLICE_ORDERS = 8_192;
 
@@ -134,14 +135,21 @@ public final class RecordParts {
         if (words.get(LIFE) != 0 && outbox.lastId() > words.get(CUT_AFTER_ID) + 1) {
             boolean newDay = timeMs / DAY_MS != words.get(CUT_MS) / DAY_MS;
             cut(new Recorded.Point(words.get(LIFE), outbox.lastId()), timeMs);
-            long since = outbox.lastId() - words.get(CENSUS_AFTER_ID);
-            long orders = state.orders.limit();
-            if (!isCounting()
-                    && since > (newDay ? 2 * orders + Instrument.MAX_MATCHING_GROUP : CENSUS_SPACING * orders)) {
+            if (!isCounting() && outbox.lastId() - words.get(CENSUS_AFTER_ID) > censusSpacing(newDay)) {
                 beginCensus(timeMs);
                 count(CENSUS_ORDERS_A_MS, timeMs);
             }
         }
+    }
+
+    /** The retention can delete only what lies before a census, so there is one each day, and in each part while that is cheap. */
+    private long censusSpacing(boolean newDay) {
+        long orders = state.orders.limit();
+        if (state.venue.hasRules6() && (newDay || orders <= FEW_ORDERS)) {
+            // More than the last census and its two cuts, or an idle group would count for ever.
+            return orders + state.venue.matchingGroups().size() + 2;
+        }
+        return newDay ? 2 * orders + Instrument.MAX_MATCHING_GROUP : CENSUS_SPACING * orders;
     }
 
     public boolean isCounting() {
