@@ -43,6 +43,7 @@ public final class Proposer implements MachineAdapter.Observer {
     private final Deque<Waiter> waiters = new ArrayDeque<>();
 
     private @Nullable Waiter told;
+    private long appliedTimeMs;
     private long toldTerm;
     private long toldTimeMs;
     private long committedNs;
@@ -63,6 +64,11 @@ public final class Proposer implements MachineAdapter.Observer {
             uncommitted.addLast(waiter);
             waiters.addLast(waiter);
         }
+    }
+
+    /** That of the last entry that had one, whoever proposed it. */
+    public long appliedTimeMs() {
+        return appliedTimeMs;
     }
 
     public Stopwatch stopwatch() {
@@ -112,6 +118,9 @@ public final class Proposer implements MachineAdapter.Observer {
 
     @Override
     public void onApplied(Applied applied) {
+        if (applied.timeMs() != 0) {
+            appliedTimeMs = applied.timeMs();
+        }
         if (!waiters.isEmpty() && waiters.getFirst().index == applied.index()) {
             told = waiters.removeFirst();
             toldTerm = replica.get().term();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.kestrel.testkit.KnownBug;
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.database.Histories;
 import io.kestrel.ledger.record.Copies;
@@ -310,6 +311,26 @@ class DailyStatementTest {
         nowMs = NOON + 2;
 
         assertThatThrownBy(this::monday).hasMessageContaining("after this machine's time");
+    }
+
+    @Test
+    void aClosingAtTheClocksReturnKeepsEntriesOnTheirDayHoweverLateItIsRead() {
+        oneGroup();
+        transfer(NOON + DAY_MS, "ahead", 100);
+        close(NOON + 1);
+        transfer(NOON + 2, "later", 200);
+
+        assertThat(closedAndRead(MONDAY)).contains("1 USD closing 10003.00");
+    }
+
+    @Test
+    void aDayThatWrongClocksClosedInAdvanceGetsItsEntries() {
+        oneGroup();
+        close(NOON + 3 * DAY_MS);
+        close(NOON + 1);
+        transfer(NOON + 2, "in", 100);
+
+        KnownBug.expectFailure("D2", () -> assertThat(closedAndRead(MONDAY)).contains("1 USD closing 10001.00"));
     }
 
     @Test

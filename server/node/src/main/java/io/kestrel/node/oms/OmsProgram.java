@@ -38,6 +38,7 @@ public final class OmsProgram implements Program {
     private final InputControl input;
     private final Batches batches;
     private final MemorySurvey memory;
+    private final ClockReturns clockReturns;
     private final HeldReplies replies;
 
     /** By matching group. Every turn walks it by index, since an iterator would be garbage. */
@@ -60,6 +61,7 @@ public final class OmsProgram implements Program {
                 new Survey(platform, node.key()),
                 node.config());
         replies = new HeldReplies(node);
+        clockReturns = new ClockReturns(node);
         // Gateways read reports from followers.
         node.replica().shareCommits();
         addIntakes();
@@ -121,6 +123,7 @@ public final class OmsProgram implements Program {
     @Override
     public void lookAtMachine(long nowNs, boolean leading) {
         recordedId = machine().recordedId();
+        clockReturns.poll(nowNs, leading);
         if (leading) {
             input.poll(machine(), nowNs);
         }
