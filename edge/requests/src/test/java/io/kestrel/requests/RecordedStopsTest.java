@@ -2,6 +2,10 @@ package io.kestrel.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
+import io.kestrel.protocol.Action;
+import io.kestrel.protocol.OrderEvent;
+import java.util.List;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
 import java.math.BigInteger;
@@ -32,6 +36,48 @@ final class RecordedStopsTest {
         var book = new PastBook(TestVenue.INSTRUMENTS.get(0), restingMs);
         book.add(new TestCopy(venue, folder, 1).catchUp().record(), () -> {}, generation -> false);
         assertThat(book.levels(false)).isEqualTo(Map.of(105L, BigInteger.valueOf(7)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"receipts-1-1", "results-1"})
+    void aTriggersRowHasTheTermsOnWhichTheStopEntered(String late) {
+        var venue = new TestVenue(1, 6);
+        order(venue, 1, true, 95, 10, stop -> stop.stopPrice = 100);
+        venue.held.add(late);
+        order(venue, 1, true, 97, 4, amend -> {
+            amend.action = Action.AMEND;
+            amend.target = 1;
+        });
+        trigger(venue);
+        order(venue, 2, false, 97, 4, request -> {});
+        venue.held.clear();
+        venue.drain();
+
+        assertThat(results(venue, OrderEvent.Kind.TRIGGERED))
+                .singleElement()
+                .returns(1L, Results.INSTRUMENT::of)
+                .returns("buy", Results.SIDE::label)
+                .returns(97L, Results.ORDER_PRICE::of)
+                .returns(4L, Results.OPEN::of);
+    }
+
+    @Test
+    void anExpiryNamesNoRequestAsItsCause() {
+        var venue = new TestVenue(1, 6);
+        order(venue, 1, true, 95, 10, request -> request.expiryMs = venue.timeMs + 50);
+        venue.timeMs += 100;
+        order(venue, 2, true, 90, 1, request -> {});
+
+        assertThat(results(venue, OrderEvent.Kind.CANCELLED))
+                .singleElement()
+                .returns("expired", Results.REASON::label)
+                .returns(false, Results.SEQUENCE::isIn);
+    }
+
+    private List<long[]> results(TestVenue venue, OrderEvent.Kind kind) {
+        return new TestCopy(venue, folder, 1).catchUp().rows(1, PartTable.RESULTS).stream()
+                .filter(row -> Results.kindOf(row) == kind)
+                .toList();
     }
 
     /** Two accounts of the second group trade at 100. */

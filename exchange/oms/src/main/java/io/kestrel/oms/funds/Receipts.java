@@ -142,7 +142,7 @@ public final class Receipts {
         } else if (notice instanceof Notice.BustStep step) {
             busts.accept(step, entryTimeMs);
         } else if (notice instanceof Notice.Triggered stop) {
-            onTriggered(state.accounts.slot(stop.account()), stop.request());
+            onTriggered(stop);
         } else if (notice instanceof Notice.Started) {
             matching.handOver(matchingGroup);
         } else if (!(notice instanceof Notice.Pulled)) {
@@ -150,17 +150,27 @@ public final class Receipts {
         }
     }
 
-    private void onTriggered(int slot, long request) {
-        note(OrderEvent.Kind.TRIGGERED, slot, request, 0);
+    private void onTriggered(Notice.Triggered stop) {
+        int slot = state.accounts.slot(stop.account());
+        if (stop.instrument() != 0 && state.venue.hasRules6()) {
+            moveTo(slot, stop.request());
+            record.writer.triggered(stop, matchingGroup, timeMs);
+        } else {
+            note(OrderEvent.Kind.TRIGGERED, slot, stop.request(), 0);
+        }
         if (order.exists()) {
             order.onTriggered();
         }
     }
 
     private void note(OrderEvent.Kind kind, int slot, long request, long sequence) {
+        moveTo(slot, request);
+        record.writer.note(kind, order, request, matchingGroup, sequence, timeMs);
+    }
+
+    private void moveTo(int slot, long request) {
         order.account.lookAt(slot);
         order.moveToRequest(request, Pool.NONE);
-        record.writer.note(kind, order, request, matchingGroup, sequence, timeMs);
     }
 
     /** A part is read alone, so the requests of earlier ones are named. */

@@ -1,5 +1,7 @@
 package io.kestrel.oms.output;
 
+import io.kestrel.protocol.machine.Notice;
+import io.kestrel.protocol.CancelReason;
 import io.kestrel.oms.runs.Incoming;
 import io.kestrel.oms.tables.Accounts;
 import io.kestrel.oms.tables.OmsState;
@@ -88,7 +90,7 @@ public final class RecordWriter {
         OrderEvent event = events[result.kind];
         event.maker = maker;
         event.auction = result.auction;
-        event.sequence = result.sequence;
+        event.sequence = isExpiry(result) && venue.hasRules6() ? 0 : result.sequence;
         event.resultId = resultId;
         event.quantity = result.kind == FlatResult.AMENDED ? result.quantity : lots;
         event.price = result.price;
@@ -97,6 +99,26 @@ public final class RecordWriter {
         event.instrument = result.instrument;
         event.open = order.open() - lots;
         send(event, order, maker ? result.makerRequest : result.request, group, result.timeMs);
+    }
+
+    /** It has the sequence of whichever request came last. */
+    private static boolean isExpiry(FlatResult result) {
+        return result.indirect && result.kind == FlatResult.CANCELLED && result.reason == CancelReason.EXPIRED.ordinal();
+    }
+
+    /** A trigger comes in no order with the stop's results, so its terms are matching's and not the order's. */
+    public void triggered(Notice.Triggered stop, int group, long timeMs) {
+        OrderEvent event = events[OrderEvent.Kind.TRIGGERED.ordinal()];
+        event.account = stop.account();
+        event.request = stop.request();
+        event.instrument = stop.instrument();
+        event.matchingGroup = group;
+        event.timeMs = timeMs;
+        event.buy = stop.buy();
+        event.orderPrice = stop.price();
+        event.open = stop.lots();
+        event.filled = 0;
+        write(event);
     }
 
     /** For the kinds that are no results. */
@@ -117,8 +139,12 @@ public final class RecordWriter {
             event.buy = order.buys();
             event.orderPrice = order.price();
             event.filled = order.filled();
-            event.write(outbox.begin().u8(Recorded.EVENT));
-            outbox.end();
+            write(event);
         }
+    }
+
+    private void write(OrderEvent event) {
+        event.write(outbox.begin().u8(Recorded.EVENT));
+        outbox.end();
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.operations.trace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.protocol.CancelReason;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
@@ -201,7 +202,9 @@ public final class Tracer {
         Result[] next = {new Result()};
         End end = scene.search(matching, stream, (id, message) -> {
             Result result = next[0].read(message);
-            if (result.sequence == sequence
+            // An expiry has the sequence of whichever request came last.
+            if ((result.sequence == sequence
+                            && !(result.kind == Result.Kind.CANCELLED && result.reason == CancelReason.EXPIRED))
                     || (result.account == account && result.request == request)
                     || (result.makerAccount == account && result.makerRequest == request)) {
                 found.put(id, result);
