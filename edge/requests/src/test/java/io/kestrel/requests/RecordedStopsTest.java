@@ -2,16 +2,16 @@ package io.kestrel.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.OrderEvent;
-import java.util.List;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,9 +75,10 @@ final class RecordedStopsTest {
     }
 
     private List<long[]> results(TestVenue venue, OrderEvent.Kind kind) {
-        return new TestCopy(venue, folder, 1).catchUp().rows(1, PartTable.RESULTS).stream()
-                .filter(row -> Results.kindOf(row) == kind)
-                .toList();
+        return new TestCopy(venue, folder, 1)
+                .catchUp().rows(1, PartTable.RESULTS).stream()
+                        .filter(row -> Results.kindOf(row) == kind)
+                        .toList();
     }
 
     /** Two accounts of the second group trade at 100. */

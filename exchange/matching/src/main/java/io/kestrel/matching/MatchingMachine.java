@@ -1,8 +1,8 @@
 package io.kestrel.matching;
 
-import io.kestrel.matching.book.Books;
 import io.kestrel.matching.book.Batch;
 import io.kestrel.matching.book.BookTuning;
+import io.kestrel.matching.book.Books;
 import io.kestrel.matching.book.Item;
 import io.kestrel.matching.book.Queues;
 import io.kestrel.matching.book.RulesVersion;
@@ -283,7 +283,10 @@ public final class MatchingMachine implements Machine {
     }
 
     private void onTriggered(Item stop) {
-        tell(addresser.groupOf(stop.account), new Notice.Triggered(stop.account, stop.number, stop.instrument, Books.isBuy(stop.side), stop.price, stop.quantity));
+        tell(
+                addresser.groupOf(stop.account),
+                new Notice.Triggered(
+                        stop.account, stop.number, stop.instrument, Books.isBuy(stop.side), stop.price, stop.quantity));
     }
 
     private void tell(int receiver, Notice notice) {

@@ -26,7 +26,9 @@ class ClockReturnsTest {
         assertThat(closingsMs()).isEmpty();
         long fromMs = nowMs();
         jump(-DAY_MS);
-        assertThat(closingsMs()).singleElement().satisfies(timeMs -> assertThat(timeMs).isBetween(fromMs, nowMs()));
+        assertThat(closingsMs())
+                .singleElement()
+                .satisfies(timeMs -> assertThat(timeMs).isBetween(fromMs, nowMs()));
     }
 
     @Test

@@ -41,7 +41,14 @@ public sealed interface Notice {
 
     /** The last price has reached a stop's, so that it has entered its book on these terms. */
     @Tag(9)
-    record Triggered(int account, long request, @Since(6) int instrument, @Since(6) boolean buy, @Since(6) long price, @Since(6) long lots) implements Notice {}
+    record Triggered(
+            int account,
+            long request,
+            @Since(6) int instrument,
+            @Since(6) boolean buy,
+            @Since(6) long price,
+            @Since(6) long lots)
+            implements Notice {}
 
     /** To the seller's group, that the buyer's has reserved its part. Otherwise the outcome, to each group that has reserved. */
     @Tag(4)

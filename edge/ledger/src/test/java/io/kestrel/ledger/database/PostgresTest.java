@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
-import java.nio.charset.StandardCharsets;
-import org.postgresql.copy.CopyIn;
-import org.postgresql.PGConnection;
 import io.kestrel.ledger.GeneratedBus;
 import io.kestrel.testkit.PortBlock;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -23,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 class PostgresTest extends PostgresContract {
     @BeforeEach
@@ -235,12 +235,14 @@ class PostgresTest extends PostgresContract {
             connection.setNetworkTimeout(Runnable::run, 1_000);
             byte[] lines = "line\n".repeat(200_000).getBytes(StandardCharsets.UTF_8);
 
-            assertTimeoutPreemptively(Duration.ofSeconds(50), () -> assertThatThrownBy(() -> {
-                        for (int megabytes = 0; megabytes < 1_000; megabytes++) {
-                            copy.writeToCopy(lines, 0, lines.length);
-                        }
-                    })
-                    .isInstanceOf(SQLException.class));
+            assertTimeoutPreemptively(
+                    Duration.ofSeconds(50),
+                    () -> assertThatThrownBy(() -> {
+                                for (int megabytes = 0; megabytes < 1_000; megabytes++) {
+                                    copy.writeToCopy(lines, 0, lines.length);
+                                }
+                            })
+                            .isInstanceOf(SQLException.class));
         }
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.kestrel.testkit.KnownBug;
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.database.Histories;
 import io.kestrel.ledger.record.Copies;
@@ -20,6 +19,7 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Terms;
 import io.kestrel.protocol.Trade;
+import io.kestrel.testkit.KnownBug;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;

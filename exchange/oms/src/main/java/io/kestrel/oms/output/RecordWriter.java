@@ -1,17 +1,17 @@
 package io.kestrel.oms.output;
 
-import io.kestrel.protocol.machine.Notice;
-import io.kestrel.protocol.CancelReason;
 import io.kestrel.oms.runs.Incoming;
 import io.kestrel.oms.tables.Accounts;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OrderCursor;
 import io.kestrel.oms.tables.VenueTable;
+import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.machine.FlatResult;
+import io.kestrel.protocol.machine.Notice;
 import io.kestrel.state.Fields;
 import io.kestrel.stream.Outbox;
 import java.util.stream.Stream;
@@ -103,7 +103,9 @@ public final class RecordWriter {
 
     /** It has the sequence of whichever request came last. */
     private static boolean isExpiry(FlatResult result) {
-        return result.indirect && result.kind == FlatResult.CANCELLED && result.reason == CancelReason.EXPIRED.ordinal();
+        return result.indirect
+                && result.kind == FlatResult.CANCELLED
+                && result.reason == CancelReason.EXPIRED.ordinal();
     }
 
     /** A trigger comes in no order with the stop's results, so its terms are matching's and not the order's. */

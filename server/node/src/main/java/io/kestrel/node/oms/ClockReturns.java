@@ -73,7 +73,8 @@ final class ClockReturns {
             candidateMs = settingMs;
             candidateSinceMs = steadyMs;
         }
-        // An entry that is replayed or comes late looks like a setting that is behind, but never like one ahead of them all.
+        // An entry that is replayed or comes late looks like a setting that is behind, but never like one ahead of them
+        // all.
         if ((!settingsMs.isEmpty() && aheadMs == 0) || steadyMs - candidateSinceMs >= PACE_MS) {
             if (settingsMs.size() == MOST_SETTINGS) {
                 settingsMs.removeAt(0);

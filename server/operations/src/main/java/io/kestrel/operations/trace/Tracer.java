@@ -2,13 +2,13 @@ package io.kestrel.operations.trace;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.protocol.CancelReason;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.trace.Scene.End;
 import io.kestrel.operations.trace.Story.Step;
+import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.OrderState;
