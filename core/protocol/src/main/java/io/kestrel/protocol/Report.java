@@ -282,6 +282,10 @@ public final class Report {
             in = {"ACCEPTED", "REFUSED", "MISSED"})
     public boolean enteredBuy;
 
+    /** The refused request was an order, but for no instrument that is listed. */
+    @Head(bit = 5, in = "REFUSED")
+    public boolean enteredUnlisted;
+
     @Wire(
             at = 62,
             in = {"ACCEPTED", "REFUSED", "MISSED"},

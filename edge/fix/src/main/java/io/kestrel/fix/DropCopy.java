@@ -1,15 +1,20 @@
 package io.kestrel.fix;
 
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecType;
 import quickfix.field.OrdStatus;
+import quickfix.field.OrdType;
+import quickfix.field.Symbol;
 import quickfix.field.Text;
 
 /** The messages of a session that only watches. It has no tickets, so all that it says of an order comes from the report. */
 final class DropCopy {
+    private static final String NO_SYMBOL = "[N/A]";
+
     private final ExecutionReports executions;
     private final Replies replies;
     private final String statusIdStart;
@@ -24,7 +29,7 @@ final class DropCopy {
 
     @Nullable
     Reply apply(Report report) {
-        Reply message = report.enteredInstrument != 0 ? onEntry(report) : executions.apply(report);
+        Reply message = report.enteredInstrument != 0 || report.enteredUnlisted ? onEntry(report) : executions.apply(report);
         String id = report.clientOrderId();
         if (message != null && !id.isEmpty()) {
             message.setString(ClOrdID.FIELD, id);
@@ -51,8 +56,19 @@ final class DropCopy {
             }
             default -> {
                 order.end(OrdStatus.REJECTED);
-                return executions.refusal(order, report);
+                return withoutUnknowns(executions.refusal(order, report), report);
             }
         }
+    }
+
+    /** A price that could not be counted in ticks is zero, like a market order's. */
+    private static Reply withoutUnknowns(Reply refusal, Report report) {
+        if (report.enteredUnlisted) {
+            refusal.setString(Symbol.FIELD, NO_SYMBOL);
+        }
+        if (report.enteredUnlisted || (report.enteredPrice == 0 && report.outcome == Outcome.INVALID_PRICE)) {
+            refusal.removeField(OrdType.FIELD);
+        }
+        return refusal;
     }
 }

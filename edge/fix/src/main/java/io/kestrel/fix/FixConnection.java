@@ -62,6 +62,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     private final Consumer<String> toTrader = this::writeText;
     private final Consumer<Request> toExchange = this::submit;
     private final Runnable onSaved = this::serveSoon;
+    private final MarketNotices notices = new MarketNotices(this::ask, this::sendNotice);
     private final long token;
     private String logon = "";
     private long logonArrivedNs;
@@ -239,9 +240,22 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         }
         if (!conversation().engine().isLoggedOn()) {
             conversation().outbox.disconnect();
+        } else if (asks(MARKETS)) {
+            notices.tellAll();
         }
         serveSoon();
         tickLater();
+    }
+
+    private void ask(OmsCall query, Consumer<OmsReply> answer) {
+        session().call(query, answer);
+    }
+
+    private void sendNotice(MarketChange change) {
+        session().listings().refresh(() -> guard(() -> {
+            conversation().onMarket(change);
+            serveSoon();
+        }));
     }
 
     private void tickLater() {
@@ -386,15 +400,10 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     @Override
     public void sendReport(long streamId, Reader bytes) {
         if (report.read(bytes).kind == Report.Kind.MARKET) {
-            MarketChange change = MarketChange.of(report);
-            session()
-                    .listings()
-                    .refresh(() -> guard(() -> {
-                        if (open) {
-                            conversation().onMarket(change);
-                            serveSoon();
-                        }
-                    }));
+            // The states that follow the logon's answer include any earlier change.
+            if (open) {
+                notices.onChange(MarketChange.of(report));
+            }
             return;
         }
         conversation().onReport(report, streamId);

@@ -298,7 +298,9 @@ final class SessionStore implements MessageStore {
         }
         // The engine fills the gaps that session messages leave. A Reject is a request's only answer.
         String type = typeOf(message);
-        if (MessageUtils.isAdminMessage(type) && !type.equals(MsgType.REJECT)) {
+        // Sent again, a state might no longer be true.
+        boolean isState = type.equals(MsgType.SECURITY_STATUS) || type.equals(MsgType.TRADING_SESSION_STATUS);
+        if (isState || (MessageUtils.isAdminMessage(type) && !type.equals(MsgType.REJECT))) {
             return true;
         }
         unconfirmed.add(indexOf(sequence), message, format == FORMAT && !answering);

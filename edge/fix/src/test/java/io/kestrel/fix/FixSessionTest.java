@@ -4,11 +4,14 @@ import static io.kestrel.protocol.Report.Kind.ACCEPTED;
 import static io.kestrel.protocol.Report.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.gateway.session.MarketChange;
 import io.kestrel.gateway.session.Point;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
+import io.kestrel.protocol.TradingState;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -439,6 +442,15 @@ class FixSessionTest {
                 .onSnapshot(new TraderMessage.Snapshot(3, 7, 9, List.of(order), List.of(), false, List.of()));
 
         assertAre(firm.read("B8"), "35=B", "150=I 37=1-3 11=theirs 39=1 38=5 151=4");
+    }
+
+    @Test
+    void aNoticeIsNotSentAgain() throws Exception {
+        firm.logOn(RESET).conversation().onMarket(new MarketChange(1, TradingState.HALTED, Phase.CONTINUOUS, 1));
+        assertAre(firm.read("f"), "55=I1 326=2");
+
+        assertAre(firm.logOn("").send("2", "7=1 16=0").read("f"));
+        assertAre(firm.logOn(RESET).read("f"));
     }
 
     private static void assertAre(List<Map<Integer, String>> messages, String... expected) {

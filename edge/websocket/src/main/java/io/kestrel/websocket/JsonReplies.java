@@ -47,7 +47,7 @@ record JsonReplies(Listings listings, boolean folds) {
         }
         return switch (report.kind) {
             case ACCEPTED -> answer(place(json, report), report);
-            case REFUSED -> answer(json.put("outcome", report.outcome), report);
+            case REFUSED -> refusal(json.put("outcome", report.outcome), report);
             case FILL -> fill(json, report);
             case BUSTED -> bust(json, report);
             case CANCELLED -> execution(json, report).put("cause", report.cause).put("reason", report.reason);
@@ -144,6 +144,17 @@ record JsonReplies(Listings listings, boolean folds) {
         return report.enteredInstrument == 0
                 ? named(json, report.clientOrderId())
                 : order(json, report.enteredOrder(), Listed::tradedAs);
+    }
+
+    /** None of a refused order is open. */
+    private JsonMessage refusal(JsonMessage json, Report report) {
+        if (report.enteredInstrument == 0) {
+            return named(json, report.clientOrderId());
+        }
+        var order = new OmsReply.Order(
+                report.request, report.enteredInstrument, report.enteredBuy, report.enteredPrice, 0, 0, 0, report.clientOrderId());
+        return order(json, order, Listed::tradedAs)
+                .put("quantity", listings.of(order.instrument()).quantityStep(), report.enteredLots);
     }
 
     private static JsonMessage named(JsonMessage json, String id) {

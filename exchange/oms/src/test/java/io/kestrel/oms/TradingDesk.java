@@ -83,6 +83,12 @@ public final class TradingDesk {
         return send(1, () -> request);
     }
 
+    /** Sends a request under the number of the last. */
+    public void resend(Request request) {
+        lastRequest--;
+        send(request);
+    }
+
     /** Sends one batch, and returns its last number. */
     public long send(int count, Supplier<Request> requests) {
         oms.submit(batch -> {

@@ -34,6 +34,7 @@ class DropCopyTest {
                 trader.send("{'type':'cancel','request':2,'symbol':'A-B','target':1}");
                 trader.send("{'type':'replace','request':3,'target':1," + buy + "'late'}");
                 expectCancelAndMissedReplace(copy);
+                refuseOrders(trader, copy);
             }
 
             test.ok("change-tick --instrument 11 --tick 5");
@@ -45,6 +46,18 @@ class DropCopyTest {
                 watcher.expect("{'type':'accepted','symbol':'A-B'}");
             }
         }
+    }
+
+    private static void refuseOrders(JsonTrader trader, StockInitiator copy) throws Exception {
+        for (int report = 2; report <= 5; report++) {
+            trader.expect("{'report':" + report + "}");
+        }
+        String sell = "{'type':'new','side':'sell','quantity':'5',";
+        trader.send(sell + "'request':4,'symbol':'NONE','price':'10'}").expect("{'type':'refused'}");
+        copy.expect("150=8 37=1-4 55=[N/A] 54=2 40= 58=unknown_instrument");
+        trader.send(sell + "'request':5,'symbol':'A-B','price':'10.5'}")
+                .expect("{'type':'refused','open':'0','quantity':'5'}");
+        copy.expect("150=8 37=1-5 55=A-B 38=5 40= 58=invalid_price");
     }
 
     /** The replace's answer may overtake the cancel. */

@@ -200,6 +200,11 @@ class OpenVenueTest {
                 var fix = new StockInitiator(cluster, cluster.tradeKey(1), "LogonTag2=8016=Y").awaitLogon();
                 var json = logOn(cluster, cluster.tradeKey(2), ",'markets':true");
                 Trader maker = connect(cluster, 3, new TraderListener() {})) {
+            fix.expect("35=h 340=2");
+            int instruments = test.ok("instruments").size() - 1;
+            for (int told = 0; told < instruments; told++) {
+                fix.expect("35=f 326=17");
+            }
             String order = "{'type':'new','symbol':'BTC-USD','side':'buy',";
             json.send(order + "'request':1,'market':true,'quantity':'1'}").expect("{'type':'refused'}");
             test.ok("bands --instrument 11 --bps 100 --reference 60000");

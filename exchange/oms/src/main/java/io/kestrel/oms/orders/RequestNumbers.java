@@ -11,11 +11,14 @@ import io.kestrel.oms.tables.AccountCursor;
 import io.kestrel.oms.tables.Accounts;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.ResendWindows;
+import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Submission;
 
 /** Lets each of an account's request numbers be used once, in order, and keeps what became of it for a resend. */
 final class RequestNumbers {
+    private static final long ID_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
     private final Accounts accounts;
     private final ResendWindows windows;
     private final AccountCursor account;
@@ -24,6 +27,7 @@ final class RequestNumbers {
     private final BrokerLogins brokers;
     private final RecordWriter record;
     private final Spellings spellings;
+    private final VenueTable venue;
 
     RequestNumbers(
             OmsState state,
@@ -40,6 +44,7 @@ final class RequestNumbers {
         this.brokers = brokers;
         this.record = record;
         spellings = new Spellings(state);
+        venue = state.venue;
     }
 
     /**
@@ -66,24 +71,36 @@ final class RequestNumbers {
 
     void forward(Incoming request, byte[] batch, int group, long timeMs) {
         long place = matching.forward(group, request, batch, account.address(), timeMs);
-        windows.record(account.address(), request, ResendWindows.foreseen(group, place));
+        remember(request, batch, request.contentHash(), ResendWindows.foreseen(group, place));
         record.request(account.address(), request, batch, Outcome.ACCEPTED, group, place);
     }
 
     /** For a request that has gone to matching in parts. */
     void awaitParts(Incoming request, byte[] batch) {
         record.request(account.address(), request, batch, Outcome.ACCEPTED, 0, 0);
-        windows.record(account.address(), request, ResendWindows.PENDING);
+        remember(request, batch, request.contentHash(), ResendWindows.PENDING);
     }
 
     void refuse(Incoming request, byte[] batch, Outcome outcome, long timeMs) {
         record.request(account.address(), request, batch, outcome, 0, 0);
-        windows.record(
-                account.address(),
-                request.number,
-                spellings.hashOfRefused(request, batch),
-                ResendWindows.refused(outcome));
+        remember(request, batch, spellings.hashOfRefused(request, batch), ResendWindows.refused(outcome));
         reporter.refused(account.address(), request, batch, outcome, timeMs);
+    }
+
+    private void remember(Incoming request, byte[] batch, long termsHash, long answer) {
+        windows.record(account.address(), request.number, termsHash + idHash(request, batch), answer);
+    }
+
+    /** What its client order ID adds to a request's hash. Under the sixth rules even the lack of one adds something. */
+    private long idHash(Incoming request, byte[] batch) {
+        if (!venue.hasRules6()) {
+            return 0;
+        }
+        long hash = ID_MULTIPLIER;
+        for (int at = request.idStart(), end = request.memoStart(batch); at < end; at++) {
+            hash = Long.rotateLeft((hash ^ batch[at]) * ID_MULTIPLIER, 29);
+        }
+        return hash;
     }
 
     private void misnumbered(Incoming request, byte[] batch, Outcome error) {
@@ -93,6 +110,11 @@ final class RequestNumbers {
 
     private boolean hasSameContent(long accountAddress, Incoming request, byte[] batch) {
         long hash = windows.hash(accountAddress, request.number);
+        // Earlier rules remembered only the terms.
+        return hasTerms(hash - idHash(request, batch), request, batch) || hasTerms(hash, request, batch);
+    }
+
+    private boolean hasTerms(long hash, Incoming request, byte[] batch) {
         return hash == request.contentHash() || spellings.couldHaveHad(hash, request, batch);
     }
 

@@ -109,6 +109,9 @@ public final class Reporter {
                         request.isBuy(),
                         request.isMarket() ? 0 : Math.max(0, request.price),
                         Math.max(0, request.quantity));
+            } else if (request.isOrder() && venue.hasRules6()) {
+                refused.enteredUnlisted = true;
+                refused.enteredBuy = request.isBuy();
             }
         }
         sendDescribed(refused, accountAddress, request.number, venue.hasRules2() ? timeMs : 0);
@@ -301,6 +304,7 @@ public final class Reporter {
     private void sendDescribed(Report report, long accountAddress, long request, long timeMs) {
         sendNumbered(report, accountAddress, request, timeMs);
         setTerms(report, 0, false, 0, 0);
+        report.enteredUnlisted = false;
         report.roomForClientOrderId(0);
     }
 

@@ -3,7 +3,6 @@ package io.kestrel.oms.tables;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 
-import io.kestrel.oms.runs.Incoming;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.state.LongArray;
@@ -83,10 +82,6 @@ public final class ResendWindows {
     /** Whether a number that is not above the account's last is in its window. */
     public static boolean holds(long accountAddress, long number) {
         return number > 0 && number > getLong(accountAddress, Accounts.LAST_REQUEST) - Report.RESEND_WINDOW;
-    }
-
-    public void record(long accountAddress, Incoming request, long answer) {
-        record(accountAddress, request.number, request.contentHash(), answer);
     }
 
     public void record(long accountAddress, long number, long hash, long answer) {

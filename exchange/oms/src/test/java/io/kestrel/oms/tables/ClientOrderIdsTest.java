@@ -22,6 +22,8 @@ import io.kestrel.protocol.Writer;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClientOrderIdsTest {
     private static final String LONGEST = "é123456789abcdef".repeat(4);
@@ -185,6 +187,16 @@ class ClientOrderIdsTest {
                 .containsExactly(
                         new OmsReply.Order(order + 1, 1, true, 61, 5, 0, 0, "second"),
                         new OmsReply.Order(order + 2, 0, false, 0, 0, 0, 0, ""));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"alice, alice, RESENT", "alice, bob, MISNUMBERED", "alice, '', MISNUMBERED", "'', bob, MISNUMBERED"})
+    void aRequestWithAnotherIdIsNoResend(String first, String second, Kind answer) {
+        maker.send(named(first, maker.order(1, true, 60, 1)));
+        exchange.drain();
+        maker.resend(named(second, maker.order(1, true, 60, 1)));
+
+        assertThat(maker.reports(Kind.RESENT, Kind.MISNUMBERED)).map(report -> report.kind).containsExactly(answer);
     }
 
     private long noteBytes() {
