@@ -29,7 +29,8 @@ final class DropCopy {
 
     @Nullable
     Reply apply(Report report) {
-        Reply message = report.enteredInstrument != 0 || report.enteredUnlisted ? onEntry(report) : executions.apply(report);
+        Reply message =
+                report.enteredInstrument != 0 || report.enteredUnlisted ? onEntry(report) : executions.apply(report);
         String id = report.clientOrderId();
         if (message != null && !id.isEmpty()) {
             message.setString(ClOrdID.FIELD, id);

@@ -252,10 +252,12 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     }
 
     private void sendNotice(MarketChange change) {
-        session().listings().refresh(() -> guard(() -> {
-            conversation().onMarket(change);
-            serveSoon();
-        }));
+        session()
+                .listings()
+                .refresh(() -> guard(() -> {
+                    conversation().onMarket(change);
+                    serveSoon();
+                }));
     }
 
     private void tickLater() {

@@ -52,7 +52,8 @@ final class MarketNotices {
             for (OmsReply.Listing listing : page.listings()) {
                 lastId = listing.instrument().id();
                 overruled |= listing.state() != listing.ownState();
-                toTrader.accept(new MarketChange(lastId, listing.state(), listing.rules().phase(), 0));
+                toTrader.accept(new MarketChange(
+                        lastId, listing.state(), listing.rules().phase(), 0));
             }
             if (page.more()) {
                 tellInstrumentsAfter(lastId);

@@ -45,9 +45,16 @@ class MarketNoticesTest {
     }
 
     private void answerWithAnOpenInstrument(TradingState venue) {
-        questions.remove().accept(new OmsReply.Venue(1, 6, 0, venue, List.of(), 1, 0, 0, 0, 0, 0, 0, 0, 1, List.of(), false, 0));
+        questions
+                .remove()
+                .accept(new OmsReply.Venue(1, 6, 0, venue, List.of(), 1, 0, 0, 0, 0, 0, 0, 0, 1, List.of(), false, 0));
         var listing = new OmsReply.Listing(
-                new Instrument(1, "I1", "1", "1", 1), venue, Pressure.NONE, Terms.PLAIN, List.of(OPEN), MarketRules.NONE);
+                new Instrument(1, "I1", "1", "1", 1),
+                venue,
+                Pressure.NONE,
+                Terms.PLAIN,
+                List.of(OPEN),
+                MarketRules.NONE);
         questions.remove().accept(new OmsReply.Instruments(List.of(listing), false));
     }
 }

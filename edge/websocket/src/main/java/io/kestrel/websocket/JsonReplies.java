@@ -152,7 +152,14 @@ record JsonReplies(Listings listings, boolean folds) {
             return named(json, report.clientOrderId());
         }
         var order = new OmsReply.Order(
-                report.request, report.enteredInstrument, report.enteredBuy, report.enteredPrice, 0, 0, 0, report.clientOrderId());
+                report.request,
+                report.enteredInstrument,
+                report.enteredBuy,
+                report.enteredPrice,
+                0,
+                0,
+                0,
+                report.clientOrderId());
         return order(json, order, Listed::tradedAs)
                 .put("quantity", listings.of(order.instrument()).quantityStep(), report.enteredLots);
     }

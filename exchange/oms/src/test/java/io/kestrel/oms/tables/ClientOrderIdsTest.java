@@ -196,7 +196,9 @@ class ClientOrderIdsTest {
         exchange.drain();
         maker.resend(named(second, maker.order(1, true, 60, 1)));
 
-        assertThat(maker.reports(Kind.RESENT, Kind.MISNUMBERED)).map(report -> report.kind).containsExactly(answer);
+        assertThat(maker.reports(Kind.RESENT, Kind.MISNUMBERED))
+                .map(report -> report.kind)
+                .containsExactly(answer);
     }
 
     private long noteBytes() {
