@@ -38,8 +38,10 @@ final class MassCancelDesk {
             outcome = Outcome.UNKNOWN_INSTRUMENT;
         } else if (venue.state(0) == TradingState.HALTED) {
             outcome = Outcome.HALTED;
-        } else if (venue.pressure(0) == Pressure.FULL || awaited.stream().anyMatch(this::hasNoRoomToWait)) {
+        } else if (venue.pressure(0) == Pressure.FULL) {
             outcome = Outcome.OVERLOADED;
+        } else if (awaited.stream().anyMatch(this::hasNoRoomToWait)) {
+            outcome = overdraw(request.slot, awaited) ? Outcome.ACCEPTED : Outcome.OVERLOADED;
         } else if (!matching.hasOrdersToCancel(request.slot)) {
             anyOf = awaited.isEmpty() ? groupsToAnswer(groups) : awaited;
             outcome = anyOf.isEmpty() || venue.pressure(anyOf.get(0)) == Pressure.FULL
@@ -50,6 +52,30 @@ final class MassCancelDesk {
             matching.cancelEverywhere(request, awaited, anyOf);
         }
         return outcome;
+    }
+
+    /**
+     * One that has something to cancel waits even in a full queue. So that this cannot be repeated without end, its account then gets
+     * no new orders while the queue stays full. Returns whether it may.
+     */
+    private boolean overdraw(int slot, List<Integer> awaited) {
+        if (!venue.hasRules6()
+                || !matching.hasOrdersToCancel(slot)
+                || awaited.stream().anyMatch(group -> venue.pressure(group) == Pressure.FULL)) {
+            return false;
+        }
+        sent.overdraw(slot, awaited.stream().filter(this::hasNoRoomToWait).findFirst().orElseThrow());
+        return true;
+    }
+
+    /** See {@link #overdraw}. */
+    boolean barsOrdersOf(int slot) {
+        int group = sent.overdrawnGroup(slot);
+        if (group == 0 || hasNoRoomToWait(group)) {
+            return group != 0;
+        }
+        sent.endOverdraft(slot);
+        return false;
     }
 
     /**

@@ -65,7 +65,11 @@ public final class SentRequests {
     /** By matching group. Counted only under the fourth rules. */
     private final LongArray waitingCopies;
 
+    /** By slot: the group in whose full queue a mass cancel of the account has been given a place. Only under the sixth rules. */
+    private final Table overdrafts;
+
     SentRequests(Memory memory) {
+        overdrafts = new Table(memory.since(OmsState.LAYOUT_OF_RULES_6), 1);
         queues = new Pool(memory, QUEUE_WORDS);
         while (queues.size() < Instrument.MAX_MATCHING_GROUP) {
             queues.allocate();
@@ -110,6 +114,19 @@ public final class SentRequests {
         if ((getLong(run, at * ENTRY_WORDS + SLOT) & IS_COPY) != 0) {
             waitingCopies.add(group, -1);
         }
+    }
+
+    /** The group whose queue the account has overdrawn, or zero. */
+    public int overdrawnGroup(int slot) {
+        return overdrafts.size() == 0 ? 0 : (int) overdrafts.get(overdrafts.find(slot, 0), 0);
+    }
+
+    public void overdraw(int slot, int group) {
+        overdrafts.set(overdrafts.findOrInsert(slot, 0), 0, group);
+    }
+
+    public void endOverdraft(int slot) {
+        overdrafts.remove(overdrafts.find(slot, 0));
     }
 
     public void expectParts(int slot, long number, int parts) {

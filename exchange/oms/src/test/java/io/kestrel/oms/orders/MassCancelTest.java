@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cancels of all of an account's orders: by its own request, and when it is left without a session. */
 class MassCancelTest {
-    private final Exchange exchange = new Exchange(1, 2, 1);
+    private final Exchange exchange = new Exchange(1, 2, 2);
     private final TestOms oms = exchange.groupOf(1);
     private final TradingDesk trader = new TradingDesk(oms, 1).deposit(0, 1_000_000);
 
@@ -155,8 +155,28 @@ class MassCancelTest {
             exchange.deliver("receipts-1-1", oms, Integer.MAX_VALUE);
         }
 
-        assertThat(oms.machine.awaitingReceipt(2)).isEqualTo(10);
+        assertThat(oms.machine.awaitingReceipt(2)).isEqualTo(11);
         assertThat(trader.refusals()).containsOnly(Outcome.OVERLOADED);
+    }
+
+    @Test
+    void aFullQueueRefusesTheOrdersAfterOneThatHasSomethingToCancelAndNotItself() {
+        oms.apply(new OmsChange.SetCapacity(Capacity.WAITING_REQUESTS, 5, false));
+        trader.logIn(0).buy(2, 1, 1);
+        trader.cancelAll(0);
+        TradingDesk other = new TradingDesk(oms, 2).deposit(0, 1_000).logIn(0);
+        other.send(20, () -> other.order(2, true, 1, 1));
+        trader.buy(1, 1, 1);
+
+        trader.cancelAll(0);
+        exchange.match(oms, 1, Integer.MAX_VALUE);
+        assertThat(exchange.matcher(1).restingOrders()).isZero();
+        long barred = trader.buy(1, 1, 1);
+        exchange.drain();
+        long later = trader.buy(1, 1, 1);
+
+        assertThat(trader.reports(Kind.REFUSED)).map(report -> report.request).containsExactly(barred);
+        assertThat(trader.openOrders()).containsExactly(later);
     }
 
     /** Before the fourth rules, every group counts as busy for an account with this many orders. */
