@@ -64,7 +64,8 @@ final class MassCancelDesk {
                 || awaited.stream().anyMatch(group -> venue.pressure(group) == Pressure.FULL)) {
             return false;
         }
-        sent.overdraw(slot, awaited.stream().filter(this::hasNoRoomToWait).findFirst().orElseThrow());
+        sent.overdraw(
+                slot, awaited.stream().filter(this::hasNoRoomToWait).findFirst().orElseThrow());
         return true;
     }
 
