@@ -10,6 +10,9 @@ public sealed interface BusCall {
     /** The names of the venue's own streams on the bus. Any other is a guest's. */
     Pattern VENUE_STREAM = Pattern.compile("(results|trades|changes)-[0-9]+");
 
+    /** The one cursor that all ledgers of 0.1.0 shared. */
+    String LEDGERS_SHARED_CURSOR = "ledger";
+
     String stream();
 
     /** The consumer that a call is about, or empty. */
@@ -28,6 +31,11 @@ public sealed interface BusCall {
 
     static boolean isOfLedger(String consumer) {
         return consumer.matches("ledger(-[0-9]+|-node-.+)?");
+    }
+
+    /** A ledger's name as a consumer. */
+    static String cursorOfLedger(String node) {
+        return node.matches("ledger-[0-9]+") ? node : "ledger-node-" + node;
     }
 
     /** Registers or retires a consumer. */

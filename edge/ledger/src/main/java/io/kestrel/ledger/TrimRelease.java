@@ -16,7 +16,8 @@ import java.util.stream.Collectors;
  * Moves the ledgers' cursors of one stream on the bus, never beyond what enough separate databases hold.
  *
  * <p>A ledger that stays behind that point holds the trim for {@link #GRACE_NS}, which covers a restart. Then the
- * others move its cursor for it, because it can copy from them, and one lost disk must not fill the bus.
+ * others move its cursor for it, because it can copy from them, and one lost disk must not fill the bus. The built-in bus
+ * does that only once a majority of them has asked.
  */
 final class TrimRelease {
     static final long GRACE_NS = 10_000_000_000L;

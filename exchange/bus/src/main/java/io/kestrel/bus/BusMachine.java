@@ -199,11 +199,12 @@ public final class BusMachine implements Machine {
         if (!Streams.isValidName(call.stream()) || (!query && !Streams.isValidName(call.consumer()))) {
             return "a name is up to 64 lower-case letters, digits, dashes and underscores";
         }
-        // Whoever moves a cursor can have messages destroyed, so a reader moves only its own, and a ledger only
-        // ledgers'.
-        boolean operator = caller.scope() == Scope.ADMIN
-                || caller.scope() == Scope.NODE
-                || (caller.scope() == Scope.LEDGER && BusCall.isOfLedger(call.consumer()));
+        if (!query && caller.scope() == Scope.LEDGER && !isForLedger(caller.subject(), call)) {
+            return "a ledger's key registers only its own cursor, on trades and changes, and retires none";
+        }
+        // Whoever moves a cursor can have messages destroyed, so a reader moves only its own.
+        boolean operator =
+                caller.scope() == Scope.ADMIN || caller.scope() == Scope.NODE || caller.scope() == Scope.LEDGER;
         boolean own = caller.scope() == Scope.READ && caller.subject().equals(call.consumer());
         if (own && BusCall.isReserved(caller.subject())) {
             return "the name " + caller.subject() + " is the cluster's own; use a read key of another name";
@@ -216,6 +217,26 @@ public final class BusMachine implements Machine {
         return mayUndo && call instanceof BusCall.Registration change && change.nextNumber() == 0
                 ? "a registration or retirement must carry the bus's next number, as Bus.call sends it"
                 : "";
+    }
+
+    /** Its commit of another ledger's cursor is only a vote, which the leader counts before anything enters the log. */
+    private boolean isForLedger(String ledger, BusCall call) {
+        String own = BusCall.cursorOfLedger(ledger);
+        if (BusCall.isGuestStream(call.stream()) || call.stream().startsWith("results-")) {
+            return false;
+        }
+        if (call instanceof BusCall.Retire) {
+            return call.consumer().equals(BusCall.LEDGERS_SHARED_CURSOR)
+                    && cursorsOf(call.stream()).containsKey(own);
+        }
+        return call instanceof BusCall.Commit ? BusCall.isOfLedger(call.consumer()) : own.equals(call.consumer());
+    }
+
+    /** How many ledgers have a cursor of their own. */
+    public long ledgersOn(String stream) {
+        return cursorsOf(stream).keySet().stream()
+                .filter(name -> BusCall.isOfLedger(name) && !name.equals(BusCall.LEDGERS_SHARED_CURSOR))
+                .count();
     }
 
     /**

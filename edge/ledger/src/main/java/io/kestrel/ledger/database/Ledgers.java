@@ -3,7 +3,9 @@ package io.kestrel.ledger.database;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.LedgerQuorum;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Streams;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,10 +18,7 @@ import java.util.stream.IntStream;
 /** Which ledgers keep which streams, and how many copies make a message safe. */
 public final class Ledgers {
     /** The one cursor that all ledgers of 0.1.0 shared. */
-    public static final String SHARED_CURSOR = NodeConfig.LEDGER;
-
-    private static final String NUMBERED = "ledger-[0-9]+";
-    private static final String NAMED = "ledger-node-";
+    public static final String SHARED_CURSOR = BusCall.LEDGERS_SHARED_CURSOR;
 
     private Ledgers() {}
 
@@ -52,20 +51,20 @@ public final class Ledgers {
             return ledgers;
         }
         Collections.rotate(ledgers, -all(config).indexOf(config.node(first)));
-        return ledgers.subList(0, Math.min(ledgers.size(), replicas(config, stream)));
+        return ledgers.subList(0, LedgerQuorum.of(config, stream).posting(ledgers.size()));
     }
 
     private static boolean isPlaced(ClusterConfig config, String stream) {
-        return config.placement().ledgers().containsKey(Streams.trades(Streams.source(stream)));
+        return LedgerQuorum.of(config, stream).placed();
     }
 
     /** A ledger's name as a consumer. The bus keeps these names from read keys. */
     public static String cursorOf(String ledger) {
-        return ledger.matches(NUMBERED) ? ledger : NAMED + ledger;
+        return BusCall.cursorOfLedger(ledger);
     }
 
     public static boolean isCursor(String consumer) {
-        return consumer.equals(SHARED_CURSOR) || consumer.matches(NUMBERED) || consumer.startsWith(NAMED);
+        return BusCall.isOfLedger(consumer);
     }
 
     /** Whether, by its file, some stream has too few databases to trim even while all ledgers run. */
@@ -128,7 +127,7 @@ public final class Ledgers {
         List<String> storages = new ArrayList<>(storages(config, said));
         IntStream.range(0, added).forEach(number -> storages.add("new " + number));
         List<String> posting = posting(config, stream, storages);
-        return posting.stream().distinct().count() - copiesNeeded(replicas(config, stream), posting.size());
+        return posting.stream().distinct().count() - LedgerQuorum.of(config, stream).copiesNeeded(storages.size());
     }
 
     /** One for each ledger, in the file's order. */
@@ -154,16 +153,11 @@ public final class Ledgers {
                 : server;
     }
 
-    /** A majority of the stream's ledgers, and two at least, unless its own group has only one copy of its log. */
     public static int copiesNeeded(ClusterConfig config, String stream) {
-        return copiesNeeded(replicas(config, stream), posting(config, stream).size());
-    }
-
-    private static int copiesNeeded(int replicas, int ledgers) {
-        return Math.max(replicas == 1 ? 1 : 2, ledgers / 2 + 1);
+        return LedgerQuorum.copiesNeeded(config, stream);
     }
 
     private static int replicas(ClusterConfig config, String stream) {
-        return config.members("oms-" + Streams.source(stream)).size();
+        return LedgerQuorum.of(config, stream).replicas();
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.node.bus;
 
+import io.kestrel.bus.BusMachine;
 import io.kestrel.client.Caller;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.node.common.CommonParts;
@@ -9,6 +10,7 @@ import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.routes.Route;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Streams;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class BusProgram implements Program {
     private final CommonParts node;
     private final Relays relays = new Relays();
+    private final LedgerCommits ledgerCommits = new LedgerCommits();
     private final Guests guests;
     private final GuestCommits guestCommits;
     private @Nullable DiskDoubt doubt;
@@ -96,7 +99,14 @@ public final class BusProgram implements Program {
 
     @Override
     public void onCommand(CallerSession session, long call, DirectBuffer command, Consumer<NodeMessage> answer) {
-        guestCommits.submit(session, command, consumerCopy, reply -> answer.accept(new NodeMessage.Reply(call, reply)));
+        DirectBuffer entry = session.scope() == Scope.LEDGER
+                ? ledgerCommits.entryFor(
+                        session.link.identity().subject(),
+                        command,
+                        (BusMachine) node.adapter().machine(),
+                        node.routes().config())
+                : command;
+        guestCommits.submit(session, entry, consumerCopy, reply -> answer.accept(new NodeMessage.Reply(call, reply)));
     }
 
     @Override

@@ -1,9 +1,11 @@
 package io.kestrel.node.oms;
 
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.LedgerQuorum;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Tuning;
 import io.kestrel.node.common.CommonParts;
+import io.kestrel.node.common.LedgerVotes;
 import io.kestrel.node.common.Program;
 import io.kestrel.node.common.Survey;
 import io.kestrel.node.common.Upkeep;
@@ -12,10 +14,12 @@ import io.kestrel.node.routes.Route;
 import io.kestrel.node.routes.Routes;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Unconfirmed;
 import io.kestrel.protocol.metrics.Readings;
@@ -40,6 +44,7 @@ public final class OmsProgram implements Program {
     private final MemorySurvey memory;
     private final ClockReturns clockReturns;
     private final HeldReplies replies;
+    private final LedgerVotes<Recorded.Point> releases = new LedgerVotes<>();
 
     /** By matching group. Every turn walks it by index, since an iterator would be garbage. */
     private final List<ResultIntake> intakes = new ArrayList<>();
@@ -116,7 +121,7 @@ public final class OmsProgram implements Program {
                                             ? new NodeMessage.Reply(call, reply)
                                             : new NodeMessage.Rejected(call, doubt))));
         } else {
-            node.call(command, reply -> answer.accept(new NodeMessage.Reply(call, reply)));
+            node.call(entryFor(session, command), reply -> answer.accept(new NodeMessage.Reply(call, reply)));
         }
     }
 
@@ -222,6 +227,18 @@ public final class OmsProgram implements Program {
     private Route toMatching(MessageBuffer orders, int group) {
         return routes.toGroup(orders, "matching-" + group, () -> input.deadlinesTimeMs(group))
                 .apart();
+    }
+
+    /** A ledger's key releases only what a majority of the ledgers have asked to. */
+    private DirectBuffer entryFor(CallerSession session, DirectBuffer command) {
+        if (session.scope() != Scope.LEDGER
+                || !(OmsCall.CODEC.decode(command) instanceof OmsCall.ReleaseRequests release)) {
+            return command;
+        }
+        int needed = LedgerQuorum.copiesNeeded(routes.config(), Streams.requests(number));
+        Recorded.Point agreed = releases.cast(session.link.identity().subject(), release.through(), needed)
+                .orElse(Recorded.Point.START);
+        return OmsCall.CODEC.encode(new OmsCall.ReleaseRequests(agreed));
     }
 
     private OmsMachine machine() {
