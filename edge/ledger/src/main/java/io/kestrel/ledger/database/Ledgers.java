@@ -127,7 +127,8 @@ public final class Ledgers {
         List<String> storages = new ArrayList<>(storages(config, said));
         IntStream.range(0, added).forEach(number -> storages.add("new " + number));
         List<String> posting = posting(config, stream, storages);
-        return posting.stream().distinct().count() - LedgerQuorum.of(config, stream).copiesNeeded(storages.size());
+        return posting.stream().distinct().count()
+                - LedgerQuorum.of(config, stream).copiesNeeded(storages.size());
     }
 
     /** One for each ledger, in the file's order. */
