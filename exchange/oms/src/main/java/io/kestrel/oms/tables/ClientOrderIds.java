@@ -16,11 +16,22 @@ public final class ClientOrderIds {
 
     private static final int LENGTH = 0;
     private static final int TEXT = 1;
+
+    /** Beside the length, in a row that was made under the sixth rules. */
+    private static final long COUNTED = 1L << Integer.SIZE;
+
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final Table ids;
 
-    ClientOrderIds(Memory memory) {
+    /** By slot: how many of the account's rows are {@link #COUNTED}. */
+    private final Table counts;
+
+    private final VenueTable venue;
+
+    ClientOrderIds(Memory memory, Memory sinceRules6, VenueTable venue) {
+        this.venue = venue;
+        counts = new Table(sinceRules6, 1);
         ids = new Table(memory, TEXT + Addendum.MAX_ID_BYTES / Long.BYTES);
     }
 
@@ -28,10 +39,15 @@ public final class ClientOrderIds {
         return (long) ids.size() * BYTES_EACH;
     }
 
+    /** What one account holds, leaving out its IDs from before the sixth rules. */
+    long bytesOf(int slot) {
+        return counts.get(counts.find(slot, 0), 0) * BYTES_EACH;
+    }
+
     /** At least seven more bytes follow the ID in the array. */
     public void add(int slot, long request, byte[] from, int start, int length) {
         int row = ids.findOrInsert(slot, request);
-        ids.set(row, LENGTH, length);
+        setLength(slot, row, length);
         for (int at = 0; at < length; at += Long.BYTES) {
             long mask = -1L >>> (Byte.SIZE * Math.max(0, at + Long.BYTES - length));
             ids.set(row, TEXT + at / Long.BYTES, (long) WORDS.get(from, start + at) & mask);
@@ -47,7 +63,7 @@ public final class ClientOrderIds {
         int row = ids.find(slot, -request);
         copyRow(row, answer);
         if (row != Pool.NONE) {
-            ids.remove(row);
+            removeRow(slot, row);
         }
         return answer;
     }
@@ -55,8 +71,25 @@ public final class ClientOrderIds {
     void remove(int slot, long request) {
         int row = ids.find(slot, request);
         if (row != Pool.NONE) {
-            ids.remove(row);
+            removeRow(slot, row);
         }
+    }
+
+    private void setLength(int slot, int row, int length) {
+        if (venue.hasRules6() && (ids.get(row, LENGTH) & COUNTED) == 0) {
+            counts.add(counts.findOrInsert(slot, 0), 0, 1);
+        }
+        ids.set(row, LENGTH, venue.hasRules6() ? length | COUNTED : length);
+    }
+
+    private void removeRow(int slot, int row) {
+        if ((ids.get(row, LENGTH) & COUNTED) != 0) {
+            int count = counts.find(slot, 0);
+            if (counts.add(count, 0, -1) == 0) {
+                counts.remove(count);
+            }
+        }
+        ids.remove(row);
     }
 
     /** If the amend has an ID, its order takes it. */
@@ -64,10 +97,11 @@ public final class ClientOrderIds {
         int from = ids.find(slot, amend);
         if (from != Pool.NONE) {
             int to = ids.findOrInsert(slot, order);
-            for (int field = 0; field < TEXT + Addendum.MAX_ID_BYTES / Long.BYTES; field++) {
+            setLength(slot, to, (int) ids.get(from, LENGTH));
+            for (int field = TEXT; field < TEXT + Addendum.MAX_ID_BYTES / Long.BYTES; field++) {
                 ids.set(to, field, ids.get(from, field));
             }
-            ids.remove(from);
+            removeRow(slot, from);
         }
     }
 

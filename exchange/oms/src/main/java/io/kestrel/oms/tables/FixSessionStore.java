@@ -157,7 +157,12 @@ public final class FixSessionStore {
     }
 
     /** They leave the reserve to the notes, and the largest holders are refused first. */
-    public boolean hasRoomForId(int openOrders) {
+    public boolean hasRoomForId(int slot, int openOrders) {
+        if (venue.hasRules6()) {
+            long all = bytes() + ClientOrderIds.BYTES_EACH;
+            return all + LEAST_FREE_BYTES <= capacities.of(Capacity.NOTE_BYTES)
+                    && capacities.admits(Capacity.NOTE_BYTES, ids.bytesOf(slot) + ClientOrderIds.BYTES_EACH, all);
+        }
         return (openOrders + 1L) * ClientOrderIds.BYTES_EACH + LEAST_FREE_BYTES
                 <= capacities.of(Capacity.NOTE_BYTES) - bytes();
     }

@@ -39,7 +39,7 @@ public final class OmsState {
     public final ResendWindows windows = new ResendWindows(memory, accounts, sent);
     public final Revocations revocations = new Revocations(memory);
     public final AuditTrail auditTrail = new AuditTrail(memory, venue, capacities);
-    public final ClientOrderIds ids = new ClientOrderIds(sinceRules5);
+    public final ClientOrderIds ids = new ClientOrderIds(sinceRules5, sinceRules6, venue);
     public final FixSessionStore fixSessions = new FixSessionStore(memory, accounts, venue, capacities, ids);
     public final Assets assets = new Assets(memory.since(LAYOUT_OF_RULES_2));
     public final Limits limits = new Limits(accounts, venue);

@@ -123,14 +123,36 @@ class ClientOrderIdsTest {
 
     @Test
     void idsCountAsNotesAndTheirLargestHolderIsRefusedFirst() {
-        oms.apply(new OmsChange.SetCapacity(Capacity.NOTE_BYTES, (64 << 10) + 20 * ClientOrderIds.BYTES_EACH, false));
-        maker.send(11, () -> named("a", maker.order(1, true, 1, 1)));
+        oms.apply(new OmsChange.SetCapacity(Capacity.NOTE_BYTES, 2_000 * ClientOrderIds.BYTES_EACH, false));
+        maker.deposit(0, 10_000).send(1_250, () -> named("a", maker.order(1, true, 1, 1)));
         maker.buy(1, 1, 1);
         taker.send(named("b", taker.order(1, false, 9, 1)));
 
         assertThat(maker.refusals()).containsExactly(Outcome.OVERLOADED);
-        assertThat(maker.openOrders()).hasSize(11);
+        assertThat(noteBytes()).isEqualTo(1_250 * ClientOrderIds.BYTES_EACH);
         assertThat(taker.openOrders()).hasSize(1);
+
+        maker.cancelAll(0);
+        exchange.drain();
+        maker.send(1_000, () -> named("a", maker.order(1, true, 1, 1)));
+        assertThat(noteBytes()).isEqualTo(1_001 * ClientOrderIds.BYTES_EACH);
+    }
+
+    @Test
+    void ordersWithoutIdsDoNotCountAgainstTheirAccount() {
+        oms.apply(new OmsChange.SetCapacity(Capacity.NOTE_BYTES, 100_000, false));
+        maker.send(800, () -> maker.order(1, true, 1, 1));
+        maker.send(named("first", maker.order(1, true, 1, 1)));
+
+        assertThat(maker.refusals()).isEmpty();
+    }
+
+    @Test
+    void idsLeaveTheLastOfTheTableToNotes() {
+        oms.apply(new OmsChange.SetCapacity(Capacity.NOTE_BYTES, (64 << 10) + 20 * ClientOrderIds.BYTES_EACH, false));
+        maker.send(21, () -> named("a", maker.order(1, true, 1, 1)));
+
+        assertThat(maker.refusals()).containsExactly(Outcome.OVERLOADED);
     }
 
     @Test
