@@ -118,7 +118,9 @@ public final class RequestDesk {
             return Outcome.OVERLOADED;
         }
         boolean needsRoom = screened == Outcome.ACCEPTED && request.hasPrice() != 0;
-        return needsRoom && !state.fixSessions.hasRoomForId(request.slot, account.openOrders()) ? Outcome.OVERLOADED : screened;
+        return needsRoom && !state.fixSessions.hasRoomForId(request.slot, account.openOrders())
+                ? Outcome.OVERLOADED
+                : screened;
     }
 
     private Outcome changeOrders(Incoming request, int group, long timeMs) {
