@@ -1,5 +1,6 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.testkit.KnownBug;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
@@ -113,6 +114,23 @@ class HeldRequestsTest {
         hold(8);
 
         assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
+    }
+
+    /** Only order management knows that this session has orders to lose, so the gateway does not read ahead for it. */
+    @Test
+    void inheritedOrdersGoWhenTheirPausedHeirFreezes() {
+        Seat heir = floor.logOn(FIRST_ACCOUNT, WATCHED);
+        hold(1);
+        heir.order(20_000, true, GTC);
+        hold(2);
+        floor.desk.pause();
+        hold(8);
+        int left = floor.orders(FIRST_ACCOUNT).size();
+
+        KnownBug.expectFailure(
+                "O3",
+                "1 order is left",
+                () -> assertThat(left).as("%d order is left", left).isZero());
     }
 
     @Test
