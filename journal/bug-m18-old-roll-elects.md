@@ -1,6 +1,6 @@
 # M18: bad disks and hosts that had left elected a leader by an old roll
 
-**Fixed, except where the file is as old as the disk. That election cannot be prevented, and its leader is refused.** Found by models that tested members and storage.
+**Fixed, as long as another group remembers the later members: see the last section.** Found by models that tested members and storage.
 
 **How it showed.** In each case the voters were "all members" of a roll that had long been replaced.
 
@@ -36,4 +36,26 @@ remembers the change. Asking a receiving group first would only move the case, s
 
 **Cost.** After reboots, a group also waits if a file is two members ahead of the log and they do not run, or two behind. The node's `NOTE` names them. A request for a vote has one more field.
 
-**Tests.** `MembersTest`, from `aFoundersOldDiskDoesNotLeadBesideTheGroupThatGrewFromIt` on. `norDoesOneWhoseFileWentBackWithItsDisk` is expected to fail.
+**Tests.** `MembersTest`, from `aFoundersOldDiskDoesNotLeadBesideTheGroupThatGrewFromIt` on. 
+
+## Asking the rest of the venue
+
+The proof above stands for a whole venue that goes back. For one group, the wait that it rejects was built after all, since a confirmed transfer is worth more.
+
+**Fix.** A candidate of order management or matching that needs all members first asks every node of the groups that it sends to for the roll that they hold from its fences (`Vetting`, `RollSurvey`). The answers are proofs like any other.
+It goes on once most nodes of one group have answered with their data whole, and the rest have answered or had a second. No leader is elected, so nothing is left for a gateway or Kafka to refuse, and a restart asks again.
+
+| Not built | Why not |
+| --- | --- |
+| A new leader serves only once a receiver has accepted its fence | Every failover would gain a commit and need another group's leader. The false leader would still admit old disks, and two waiting leaders must take each other's fences |
+| Answers from every group | Order management could not restart to repair a bus that is lost |
+| Storing a refusal | It is asked for again before each such election |
+
+A forced admission, a node that is only to be asked, and a restored group's first election do not wait. Under rules 5 a group asks, but needs no answer, since its peers may be unable to give one.
+
+**What is left.** A whole venue that goes back; the built-in bus, whose roll nobody keeps; and a group that answers without having been fenced since the change, while all that were are silent.
+
+**Cost.** After reboots, order management and matching elect nobody until most nodes of another group run. Such an election takes a second longer while any of the nodes asked is down. Other failovers, and orders, are untouched.
+
+**Tests.** `norDoesOneWhoseFileWentBackWithItsDisk` passes unmarked, and `MembersTest` has three more cases after it. A planted bug takes the wait out. `MembersTest` and `OldRollTest` now run a matching node that
+remembers nothing, without which no rebooted group there would elect a leader, true or false.

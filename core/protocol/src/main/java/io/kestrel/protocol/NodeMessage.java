@@ -371,6 +371,10 @@ public sealed interface NodeMessage {
     @Tag(90)
     record GetMemory(long call) implements Upkeep {}
 
+    /** Any replica answers with the latest roll that another group has shown in a fence. */
+    @Tag(247)
+    record GetRoll(long call, String group, long generation) implements Upkeep {}
+
     /** Any replica answers with the {@link EntryTimes} of a stream that it has taken in, or made of gateways' batches. */
     @Tag(100)
     record GetEntryTimes(long call, String stream) implements Upkeep {}

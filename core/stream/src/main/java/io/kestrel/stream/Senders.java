@@ -32,7 +32,11 @@ public final class Senders {
 
     /** A restore founds every sender anew, so a proof holds only within its generation. */
     public Lineage proofOf(String stream, long generation) {
-        Sender known = byGroup.get(groupOf(stream));
+        return rollOf(groupOf(stream), generation);
+    }
+
+    public Lineage rollOf(String group, long generation) {
+        Sender known = byGroup.get(group);
         return known != null && known.generation == generation ? known.lineage : Lineage.NONE;
     }
 

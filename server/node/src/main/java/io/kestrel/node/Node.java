@@ -11,6 +11,7 @@ import io.kestrel.node.common.LateCopies;
 import io.kestrel.node.common.LeaderDesk;
 import io.kestrel.node.common.Preparation;
 import io.kestrel.node.common.Program;
+import io.kestrel.node.common.RollSurvey;
 import io.kestrel.node.common.RulesSurvey;
 import io.kestrel.node.common.StandbyDesk;
 import io.kestrel.node.common.Upkeep;
@@ -75,6 +76,7 @@ public final class Node {
     private final Feeds feeds;
     private final Detour detour;
     private final RulesSurvey rules;
+    private final RollSurvey roll;
     private final Upkeep upkeep;
     private final KnownRevocations revocations;
     private final KeyDesk keyDesk;
@@ -130,6 +132,7 @@ public final class Node {
         detour = new Detour(
                 platform, replica, replica.handovers(), routes, config.sites(), settings.electionTimeoutNs());
         rules = new RulesSurvey(parts);
+        roll = new RollSurvey(parts);
         upkeep = new Upkeep(parts, program, outboxes -> machineOf(group, outboxes));
         revocations = new KnownRevocations(platform, new Lag(replica), adapter);
         keyDesk = new KeyDesk(platform);
@@ -165,6 +168,7 @@ public final class Node {
     public Node keepingRules(boolean keeps) {
         if (keeps) {
             rules.keep();
+            roll.skip();
         }
         return this;
     }
@@ -292,6 +296,7 @@ public final class Node {
         if (replica.isMachineAtRest()) {
             program.survey(nowNs);
             rules.poll(nowNs);
+            roll.poll(nowNs);
             program.lookAtMachine(nowNs, lead.isHeld());
         }
     }

@@ -14,7 +14,6 @@ import io.kestrel.replication.OlderSnapshot;
 import io.kestrel.simulator.Site.Machine;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,6 +29,9 @@ class MembersTest {
     private final Machine a = site.new Machine("a1", firstFile).format().start();
     private final Machine b = site.new Machine("b1", firstFile).format().start();
     private final Machine c = site.new Machine("c1", firstFile).format().start();
+
+    /** With no instrument listed it is never fenced, so it knows no roll and objects to no election. */
+    private final Machine matching = site.startOnlyNodeOf("matching-1", firstFile);
 
     @Test
     void aReplacedHostIsRefusedAndToldWhyAlsoAfterTheOthersRestartWithOldFiles() {
@@ -512,14 +514,60 @@ class MembersTest {
 
     @Test
     void norDoesOneWhoseFileWentBackWithItsDisk() {
+        goBackBehindTwoReplacements();
+        matching.host.crash();
+
+        assertNoneIsElected(a.start(), b.start(), c.start());
+    }
+
+    
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItBesideAGroupThatRemembersAndOneThatDoesNot(boolean allRebooted) {
+        Machine bus = site.startOnlyNodeOf("bus-1", firstFile);
+        goBackBehindTwoReplacements();
+        if (allRebooted) {
+            Stream.of(bus, matching).forEach(machine -> machine.host.cutPower());
+            Stream.of(bus, matching).forEach(Machine::start);
+        }
+
+        assertNoneIsElected(a.start(), b.start(), c.start());
+        assertThat(Stream.of(a, b, c))
+                .anyMatch(old -> old.status().waitingFor().contains("its log lacks a change of them"));
+
+        Stream.of(a, b, c).forEach(machine -> machine.host.crash());
+        assertNoneIsElected(a.start(), b.start(), c.start());
+    }
+
+    @Test
+    void aRebootedGroupSaysThatItWaitsForAnotherWhichNeedsNoLeader() {
+        handOver(a, a, b, c);
+        Stream.of(a, b, c, matching).forEach(machine -> machine.host.cutPower());
+
+        assertNoneIsElected(a.start(), b.start(), c.start());
+        assertThat(Stream.of(a, b, c))
+                .anyMatch(member -> member.status().waitingFor().startsWith("most nodes of another group"));
+
+        matching.start();
+        handOver(a, a, b, c);
+        site.await("matching leads", matching::leads);
+    }
+
+    @Test
+    void aNodeThatHasLostItsDiskVouchesForNobody() {
+        goBackBehindTwoReplacements();
+        swapDisk(matching, SimDisk.Backup.EMPTY);
+        matching.start();
+
+        assertNoneIsElected(a.start(), b.start(), c.start());
+    }
+
+    private void goBackBehindTwoReplacements() {
         handOver(c, a, b, c);
         SimDisk.Backup old = c.host.disk().backup();
         replaceAAndB();
         swapDisk(c, old);
         c.file = firstFile;
-        Stream.of(a, b, c).forEach(Machine::start);
-
-        KnownBug.expectFailure("M18", () -> assertNoneIsElected(a, b, c));
     }
 
     /** Leaves the old hosts with the disks that they had before, and the new ones without power. */

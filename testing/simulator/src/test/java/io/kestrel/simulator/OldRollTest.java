@@ -25,6 +25,8 @@ class OldRollTest {
     private final SimDisk.Backup alone;
 
     OldRollTest() {
+        // It is never fenced, and so remembers no roll. That lets an outdated founder be elected.
+        site.startOnlyNodeOf("matching-1", firstFile);
         site.await("the founder leads", founder::leads);
         site.world.runFor(World.SECONDS);
         alone = founder.host.disk().backup();
@@ -234,7 +236,7 @@ class OldRollTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aReceiverRefusesItsLeaderWhateverItsTermAndStopsIt(boolean fromASnapshot) {
-        Machine bus = site.new Machine("bus-1-a", "bus-1", firstFile).format().start();
+        Machine bus = site.startOnlyNodeOf("bus-1", firstFile);
         site.await("the bus is fenced", () -> fencedTerm(bus) > 0);
         grow().forEach(member -> member.host.crash());
         long term = fencedTerm(bus);

@@ -224,6 +224,11 @@ enum PlantedBug {
             "head.senders().forEach(senders::keep);",
             "",
             () -> new OldRollTest().aReceiverRefusesItsLeaderWhateverItsTermAndStopsIt(true)),
+    OLD_ROLL_ELECTS_UNASKED(
+            "replication/raft/Candidate",
+            "roles.vetting().allowsElection()",
+            "true",
+            () -> new MembersTest().norDoesItBesideAGroupThatRemembersAndOneThatDoesNot(true)),
     JOINER_COMMITS_ITS_OWN_ADDITION(
             "replication/log/Membership",
             "commitIndex >= joinedAt ||",

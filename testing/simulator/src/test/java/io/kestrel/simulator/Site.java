@@ -65,6 +65,11 @@ final class Site {
         return ClusterConfig.of("site", 1, 1, ExchangeSize.of(3).tuning(), nodes);
     }
 
+    /** Starts the only node of one of the file's other groups. */
+    Machine startOnlyNodeOf(String otherGroup, ClusterConfig file) {
+        return new Machine(otherGroup + "-a", otherGroup, file).format().start();
+    }
+
     void await(String what, BooleanSupplier condition) {
         assertThat(world.runUntil(condition, 20 * World.SECONDS)).as(what).isTrue();
     }

@@ -15,6 +15,7 @@ final class Candidacy {
 
     final Backoff givingWay = new Backoff();
     final Stamina stamina;
+    final Vetting vetting;
 
     Pressure diskPressure = Pressure.NONE;
     long lostPackets;
@@ -45,6 +46,7 @@ final class Candidacy {
         this.applier = applier;
         this.stamina = new Stamina(platform, applier.cost);
         this.installer = installer;
+        this.vetting = new Vetting(platform, history);
         this.workers = new Vigil(platform, settings);
         this.nextLookNs = platform.nanoTime();
     }

@@ -140,7 +140,8 @@ final class Candidate implements Role {
                     PeerMessage.Standing before = preVotes.get(grant.getKey());
                     return before != null
                             && before.incarnation() == grant.getValue().incarnation();
-                });
+                })
+                && (roles.isForced() || roles.vetting().allowsElection());
     }
 
     private List<Member> awaited() {
@@ -166,6 +167,9 @@ final class Candidate implements Role {
         if (silent.isEmpty() && history.proofs.ruleOutThisNode()) {
             return "a leader from among the current members, since its log lacks a change of them."
                     + " If this host has left the group, stop this node for good";
+        }
+        if (silent.isEmpty() && roles.vetting().isWanted(platform.nanoTime())) {
+            return "most nodes of another group to confirm its group's members, since its disk may be an old one. Start them";
         }
         if (pre && preVotes.size() == history.membership.current().size()) {
             return "most members have lost data, so accepted input may be gone; restore a disk, or force this node's admission";

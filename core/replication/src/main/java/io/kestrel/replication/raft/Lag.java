@@ -23,6 +23,11 @@ public record Lag(Replica replica) {
         return replica.roles.electionsByAll();
     }
 
+    /** Whether its disk is known to lack something that it once had, which it has yet to get back. */
+    public boolean hasLostData() {
+        return replica.history.store.lostData();
+    }
+
     /** A new leader may not know all that is committed, so this also needs an entry of its own term. */
     public boolean hasApplied(long index) {
         long appliedIndex = replica.applier.appliedIndex();

@@ -308,6 +308,10 @@ public final class Replica implements Leadership {
         return handovers;
     }
 
+    public Vetting vetting() {
+        return candidacy.vetting;
+    }
+
     /** Takes the frames of links that peers open. */
     public PeerInbox inbox() {
         return inbox;

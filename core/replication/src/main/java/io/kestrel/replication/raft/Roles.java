@@ -202,6 +202,10 @@ final class Roles {
         return waitingFor;
     }
 
+    Vetting vetting() {
+        return candidacy.vetting;
+    }
+
     boolean isForced() {
         return forced;
     }

@@ -12,6 +12,7 @@ import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outboxes;
 import io.kestrel.stream.Positions;
+import io.kestrel.stream.Senders;
 import io.kestrel.stream.buffer.Buffers;
 import io.kestrel.stream.buffer.MessageBuffer;
 import java.io.IOException;
@@ -97,6 +98,14 @@ public final class MachineAdapter implements StateMachine {
     public Lineage senderOf(String stream, long generation) {
         worker.await();
         return state.senders.proofOf(stream, generation);
+    }
+
+    /** A copy of what the sending groups have shown. It waits as {@link #machine} does. */
+    public Senders senders() {
+        worker.await();
+        Senders copy = new Senders();
+        state.senders.all().forEach(copy::keep);
+        return copy;
     }
 
     /** Keys that this group refuses. Any thread may read the set. */

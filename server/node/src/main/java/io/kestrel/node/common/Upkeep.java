@@ -14,6 +14,7 @@ import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.ReplicaView;
+import io.kestrel.replication.raft.Lag;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outboxes;
@@ -39,6 +40,7 @@ public final class Upkeep {
     private final ReplicaView replica;
     private final MachineAdapter adapter;
     private final Proposer proposer;
+    private final Lag lag;
     private final Feeds feeds;
     private final Disk disk;
     private final Rehearsal.Replay replay;
@@ -54,6 +56,7 @@ public final class Upkeep {
         this.replica = node.replica();
         this.adapter = node.adapter();
         this.proposer = node.proposer();
+        this.lag = new Lag(node.replica());
         this.feeds = node.feeds();
         this.preparation = node.preparation();
         this.disk = node.disk();
@@ -76,6 +79,8 @@ public final class Upkeep {
             reply.accept(Rules.CODEC.encode(adapter.machine().rules()));
         } else if (request instanceof NodeMessage.GetExtent question) {
             feeds.onGetExtent(session, question);
+        } else if (request instanceof NodeMessage.GetRoll question) {
+            reply.accept(RollSurvey.answer(question, lag, adapter));
         } else if (request instanceof NodeMessage.GetMemory) {
             reply.accept(MemoryAnswer.CODEC.encode(
                     new MemoryAnswer(stateBytes, replica.isLeading() ? replica.members() : List.of())));

@@ -1,0 +1,115 @@
+package io.kestrel.node.common;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Lineage;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Streams;
+import io.kestrel.replication.raft.Lag;
+import io.kestrel.replication.raft.Vetting;
+import io.kestrel.stream.LogCommand;
+import io.kestrel.stream.Senders;
+import io.kestrel.stream.apply.MachineAdapter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.DirectBuffer;
+
+/**
+ * Does the asking for a {@link Vetting}. Any node of a group that this one sends to can answer, with or without a leader, so
+ * groups that lose power together do not wait for each other's elections.
+ */
+public final class RollSurvey {
+    /** Until they have started, the other nodes may be of a release that cannot answer. */
+    private static final int NEEDS_ANSWERS_SINCE_RULES = 6;
+
+    /** Silent nodes get so long, since one of them may be the only one that remembers. */
+    private static final long ROUND_NS = 1_000_000_000;
+
+    /** A node's answer to {@link NodeMessage.GetRoll}. */
+    public record Answer(Lineage roll, boolean lostData) {
+        static final Codec<Answer> CODEC = Codec.of(Answer.class);
+    }
+
+    private final String group;
+    private final long generation;
+    private final MachineAdapter adapter;
+    private final Vetting vetting;
+    private final Survey survey;
+    private final List<List<Member>> receivers;
+    private final List<Member> asked;
+    private final Set<Member> answered = new HashSet<>();
+    private final Set<Member> intact = new HashSet<>();
+    private long begunNs;
+
+    public RollSurvey(CommonParts node) {
+        ClusterConfig config = node.config();
+        String kind = Streams.kind(node.group());
+        group = node.group();
+        generation = config.generation();
+        adapter = node.adapter();
+        vetting = node.replica().vetting();
+        survey = new Survey(node.platform(), node.key());
+        receivers = config.replicatedGroups().stream()
+                .filter(other -> !kind.equals("bus") && !Streams.kind(other).equals(kind))
+                .map(config::members)
+                .toList();
+        asked = receivers.stream().flatMap(List::stream).toList();
+        vetting.setRequired(!asked.isEmpty());
+    }
+
+    /** For a node that is only to be asked, and runs without the other groups. */
+    public void skip() {
+        vetting.setRequired(false);
+    }
+
+    /** A fence counts before it is applied, since a node with no leader does not know how much of its log is committed. */
+    static DirectBuffer answer(NodeMessage.GetRoll question, Lag lag, MachineAdapter adapter) {
+        Senders senders = adapter.senders();
+        lag.forEachUnapplied(command -> {
+            if (Codec.isOfKind(command, LogCommand.Fence.class)) {
+                senders.admit((LogCommand.Fence) LogCommand.CODEC.decode(command));
+            }
+        });
+        return Answer.CODEC.encode(
+                new Answer(senders.rollOf(question.group(), question.generation()), lag.hasLostData()));
+    }
+
+    /** Only while the machine is at rest. */
+    public void poll(long nowNs) {
+        if (!vetting.isWanted(nowNs)) {
+            if (survey.isDue(nowNs)) {
+                survey.stop(nowNs);
+            }
+            return;
+        }
+        if (survey.poll(nowNs, asked)) {
+            begunNs = nowNs;
+            answered.clear();
+            intact.clear();
+            asked.forEach(this::ask);
+        }
+        if ((answered.size() == asked.size() || nowNs - begunNs >= ROUND_NS) && isEnough()) {
+            vetting.onVetted();
+            survey.stop(nowNs);
+        }
+    }
+
+    private boolean isEnough() {
+        return adapter.machine().rules().started() < NEEDS_ANSWERS_SINCE_RULES
+                || receivers.stream()
+                        .anyMatch(members -> 2 * members.stream().filter(intact::contains).count() > members.size());
+    }
+
+    private void ask(Member member) {
+        survey.ask(member, call -> new NodeMessage.GetRoll(call, group, generation), body -> {
+            Answer answer = Answer.CODEC.decode(body);
+            vetting.onProof(answer.roll());
+            answered.add(member);
+            if (!answer.lostData()) {
+                intact.add(member);
+            }
+        });
+    }
+}
