@@ -52,7 +52,7 @@ final class InputControl {
     private boolean backlogged;
     private boolean takesDeadlines;
 
-    /** The bytes of batches that may still pass. It runs down only while the group's disks are full. */
+    /** The bytes of batches that may still pass. It runs down only while the group's disks, or its requests stream, are full. */
     private long roomBytes = Long.MAX_VALUE;
 
     InputControl(Platform platform, String group, ReplicaView replica, Proposer proposer, Pressures pressures) {
@@ -74,7 +74,7 @@ final class InputControl {
     void onPassed(int bytes) {
         roomBytes -= bytes;
         if (roomBytes <= 0) {
-            platform.log("requests now wait unanswered, because the disks have no room for more refusals");
+            platform.log("requests now wait unanswered, because there is no room for more refusals");
         }
     }
 
@@ -132,8 +132,12 @@ final class InputControl {
         nextNs = nowNs + EVERY_NS;
         matchingGroups = oms.matchingGroups();
         boolean known = pressures.isOverallKnown();
-        if (pressures.ofGroupsDisks() == Pressure.FULL) {
-            roomBytes = Math.min(roomBytes, Math.max(LEAST_REFUSALS_BYTES, pressures.reserveBytes() / REFUSALS_PARTS));
+        long refusalsBytes = Math.max(LEAST_REFUSALS_BYTES, pressures.reserveBytes() / REFUSALS_PARTS);
+        if (pressures.of(Streams.requests(Streams.source(group))) == Pressure.FULL) {
+            // The rest of the budget is no less than the reserve, and a request's record is larger than the request.
+            roomBytes = Math.min(roomBytes, Math.min(refusalsBytes, pressures.reserveBytes() / 4));
+        } else if (pressures.ofGroupsDisks() == Pressure.FULL) {
+            roomBytes = Math.min(roomBytes, refusalsBytes);
         } else if (known || nowNs - ledNs > HEARING_NS) {
             roomBytes = Long.MAX_VALUE;
         }

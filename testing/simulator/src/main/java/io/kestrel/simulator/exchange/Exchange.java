@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -67,10 +68,14 @@ public final class Exchange {
 
     /** The sites are only in the cluster's file. */
     public Exchange(World world, ExchangeSize shape, Sites sites) {
+        this(world, shape, plain -> plain.with(plain.nodes(), sites));
+    }
+
+    /** A ledger that {@code edit} adds to the cluster's file never runs. */
+    public Exchange(World world, ExchangeSize shape, UnaryOperator<ClusterConfig> edit) {
         this.world = world;
         this.shape = shape;
-        ClusterConfig plain = shape.config("simulated");
-        ClusterConfig config = plain.with(plain.nodes(), sites);
+        ClusterConfig config = edit.apply(shape.config("simulated"));
         for (NodeConfig node : config.nodes()) {
             if (node.isReplica()) {
                 SimReplica replica = new SimReplica(world, config, node);
@@ -78,6 +83,8 @@ public final class Exchange {
                 groups.computeIfAbsent(node.group(), name -> new Group(name, new ArrayList<>()))
                         .replicas()
                         .add(replica);
+            } else if (node.group().equals(NodeConfig.LEDGER)) {
+                world.addHost(node.name(), (platform, disk, scratchpad) -> {});
             } else {
                 Key key = SimKeys.of(Scope.GATEWAY, node.name());
                 gateways.add(world.addHost(
