@@ -77,7 +77,9 @@ public final class Rights {
         if (message instanceof NodeMessage.ReadSnapshot) {
             return NODES.and(ADMIN);
         }
-        if (message instanceof NodeMessage.GetRoll || message instanceof NodeMessage.SubscribeFor || message instanceof NodeMessage.ReadLog) {
+        if (message instanceof NodeMessage.GetRoll
+                || message instanceof NodeMessage.SubscribeFor
+                || message instanceof NodeMessage.ReadLog) {
             return NODES;
         }
         if (message instanceof NodeMessage.Vouch) {

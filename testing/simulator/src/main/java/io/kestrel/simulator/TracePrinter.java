@@ -24,7 +24,7 @@ public record TracePrinter(PrintWriter out, boolean withMessages) implements Con
                     .collect(Collectors.toSet());
             exchange.wiretap().listen((link, message) -> print(world, link, message));
             world.trace().onSend((link, frame) -> {
-                if (replicas.contains(link.local()) && frame.getByte(0) < NodeMessage.FIRST_TAG) {
+                if (replicas.contains(link.local()) && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG) {
                     print(world, link, PeerMessage.CODEC.decode(frame));
                 }
             });

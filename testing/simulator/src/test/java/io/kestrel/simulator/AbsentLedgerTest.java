@@ -25,7 +25,8 @@ class AbsentLedgerTest {
     private final Exchange exchange = new Exchange(
             world,
             new ExchangeSize(1, 1, 1, 1, TUNING),
-            plain -> plain.with(Stream.concat(plain.nodes().stream(), Stream.of(LEDGER)).toList(), plain.sites()));
+            plain -> plain.with(
+                    Stream.concat(plain.nodes().stream(), Stream.of(LEDGER)).toList(), plain.sites()));
 
     @Test
     void refusalsDoNotTakeItPastItsBudget() {

@@ -176,7 +176,7 @@ class FailoverTest {
 
     private static String stepOf(DirectBuffer frame) {
         try {
-            if (frame.getByte(0) >= NodeMessage.FIRST_TAG) {
+            if ((frame.getByte(0) & 0xFF) >= NodeMessage.FIRST_TAG) {
                 return NodeMessage.CODEC.decode(frame).getClass().getSimpleName();
             }
             PeerMessage message = PeerMessage.CODEC.decode(frame);

@@ -520,7 +520,6 @@ class MembersTest {
         assertNoneIsElected(a.start(), b.start(), c.start());
     }
 
-    
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norDoesItBesideAGroupThatRemembersAndOneThatDoesNot(boolean allRebooted) {

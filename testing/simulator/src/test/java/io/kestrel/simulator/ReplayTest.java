@@ -248,7 +248,7 @@ class ReplayTest {
         scenario.world.trace().onSend((link, frame) -> {
             if (link.local().equals(current.host())
                     && link.remote().equals(leader.host())
-                    && frame.getByte(0) < NodeMessage.FIRST_TAG
+                    && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG
                     && PeerMessage.CODEC.decode(frame) instanceof PeerMessage.Digest digest
                     && digest.index() <= loggedIndex) {
                 checks.add(digest.index());

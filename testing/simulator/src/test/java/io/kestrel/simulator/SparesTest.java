@@ -28,7 +28,7 @@ class SparesTest {
         scenario.world.trace().onSend((link, frame) -> {
             if (link.remote().equals(leader.host())
                     && link.local().name().startsWith(group)
-                    && frame.getByte(0) < NodeMessage.FIRST_TAG
+                    && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG
                     && PeerMessage.CODEC.decode(frame) instanceof PeerMessage.Ack ack
                     && ack.sentNs() == 0) {
                 syncs.merge(link.local(), 1, Integer::sum);

@@ -99,7 +99,8 @@ public final class RollSurvey {
     private boolean isEnough() {
         return adapter.machine().rules().started() < NEEDS_ANSWERS_SINCE_RULES
                 || receivers.stream()
-                        .anyMatch(members -> 2 * members.stream().filter(intact::contains).count() > members.size());
+                        .anyMatch(members ->
+                                2 * members.stream().filter(intact::contains).count() > members.size());
     }
 
     private void ask(Member member) {

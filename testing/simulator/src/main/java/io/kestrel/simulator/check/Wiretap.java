@@ -62,7 +62,7 @@ public final class Wiretap {
     }
 
     private void onFrame(SimLink link, DirectBuffer frame) {
-        if (frame.getByte(0) >= NodeMessage.FIRST_TAG
+        if ((frame.getByte(0) & 0xFF) >= NodeMessage.FIRST_TAG
                 && (groups.containsKey(link.local()) || groups.containsKey(link.remote()))) {
             NodeMessage message = NodeMessage.CODEC.decode(frame);
             for (Listener listener : listeners) {
