@@ -8,7 +8,7 @@
 
 **Fix.** A drop copy goes on from the first kept report. Every open order of a snapshot gets a status, in a trading session too. A logon without 8015 gets News `Reports skipped` and the same statuses. 8015=0 is taken after a restore, and an OrderID has its report's generation. A drop copy's status has an ExecID that ends with the report to resume from, so programs that store their last ExecID still work.
 
-**Test.** `TraderPortTest.aDropCopyGetsAllThatIsKeptAfterTheSnapshot`, `DropCopyTest`, `FixSessionTest.afterLostReportsAnotherProtocolsOrderGetsAStatusToo`.
+**Test.** `TraderPortTest.aDropCopyGetsAllThatIsKeptAfterTheSnapshot`, `DropCopyTest`, `RebuiltAccountTest`, `FixSessionTest.afterLostReportsAnotherProtocolsOrderGetsAStatusToo`.
 
 **Cost.** A drop copy without 8015 now starts with a News and one message for each open order.
 

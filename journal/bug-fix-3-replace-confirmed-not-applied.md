@@ -6,9 +6,9 @@
 
 **Cause.** An amend keeps a stop's time in force and every order's self-trade rule. The gateway checked only that the replace rests, and then copied its time in force to the ticket. It also took rule 1, whose code is zero, for an absent field.
 
-**Fix.** A replace is rejected if the order cannot rest, or if it states another self-trade rule. Reading `Matcher.amend` showed a third case: a stop that keeps its place never takes the amend's post-only flag, yet was confirmed with ExecInst 6. That is rejected too.
+**Fix.** A replace is rejected if the order cannot rest, or if it states another self-trade rule. Reading `Matcher.amend` showed a third case: a stop that keeps its place never takes the amend's post-only flag, yet was confirmed with ExecInst 6. FIX rejects that too, since it cannot know the rules of the matching group. Under rules 6 matching applies the flag, for the other protocols.
 
-**Test.** `FixSessionTest.aReplaceWithATermThatWouldNotBeAppliedIsRejected`.
+**Test.** `FixSessionTest.aReplaceWithATermThatWouldNotBeAppliedIsRejected`, `SharedSettingsTest.anAmendMakesAStopPostOnlyEvenIfItKeepsItsPlace`.
 
 **Cost.** A stop that cannot rest can no longer be moved by a FIX replace. It has to be cancelled and entered again.
 

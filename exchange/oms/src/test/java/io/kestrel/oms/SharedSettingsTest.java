@@ -233,6 +233,22 @@ class SharedSettingsTest {
         assertThat(oms(1).trades()).hasSize(1);
     }
 
+    @Test
+    void anAmendMakesAStopPostOnlyEvenIfItKeepsItsPlace() {
+        TradingDesk trader = desk(1);
+        Request stop = trader.order(1, true, 110, 5);
+        stop.stopPrice = 100;
+        Request amend = trader.change(Action.AMEND, trader.send(stop), 110, 5);
+        amend.tif = TimeInForce.POST;
+        trader.send(amend);
+        desk(3).sell(1, 105, 5);
+
+        trade(1, 100);
+
+        assertThat(trader.reports(Report.Kind.FILL)).noneMatch(fill -> fill.request == stop.number);
+        assertThat(trader.reports(Report.Kind.CANCELLED)).singleElement().matches(report -> report.request == stop.number);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"IOC", "FOK"})
     void anAmendedImmediateStopDoesNotRest(TimeInForce tif) {

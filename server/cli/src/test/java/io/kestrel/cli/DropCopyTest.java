@@ -70,7 +70,7 @@ class DropCopyTest {
         assertThat(copy.rejects).isEmpty();
     }
 
-    private static StockInitiator dropCopy(Cluster cluster, String... settings) throws ConfigError {
+    static StockInitiator dropCopy(Cluster cluster, String... settings) throws ConfigError {
         return new StockInitiator(
                 cluster,
                 watchKey(cluster),

@@ -369,16 +369,16 @@ public final class ReferenceMatcher {
         Result amended = emit(Result.Kind.AMENDED, order.id, Math.max(0, order.open - lots));
         amended.price = request.price;
         amended.open = lots;
+        // A stop that is to trade at once or not at all stays so.
+        if (order.stopPrice == 0 || order.tif == TimeInForce.GTC) {
+            order.tif = request.tif;
+        }
         if (request.price == order.price && lots <= order.open) {
             order.open = lots;
         } else {
             remove(order);
             order.price = request.price;
             order.open = lots;
-            // A stop that is to trade at once or not at all stays so.
-            if (order.stopPrice == 0 || order.tif == TimeInForce.GTC) {
-                order.tif = request.tif;
-            }
             enter(order);
         }
     }

@@ -77,6 +77,10 @@ public final class Extras {
         return (int) rows.get(row, TERMS) & 0xFF;
     }
 
+    public void setTif(int row, int tif) {
+        rows.set(row, TERMS, (long) options(row) << Byte.SIZE | tif);
+    }
+
     public int options(int row) {
         return (int) (rows.get(row, TERMS) >> Byte.SIZE);
     }

@@ -187,6 +187,10 @@ public final class Matcher {
             item.becomeTarget(side, open, owners.piles());
             return arrivals.enter(item);
         }
+        if (waits && ruleBook.hasRules6()) {
+            keepTif(item, orders.extras.tif(orders.extraRow(order)));
+            orders.extras.setTif(orders.extraRow(order), item.tif());
+        }
         if (open < openBefore) {
             executions.takeOff(order, openBefore - open);
         }

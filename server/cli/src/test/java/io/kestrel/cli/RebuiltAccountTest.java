@@ -1,0 +1,181 @@
+package io.kestrel.cli;
+
+import static io.kestrel.cli.StockInitiator.field;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.operations.Cluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import quickfix.Message;
+
+/** Under a seeded mix of orders and operators' commands, every reader of an account's reports rebuilds what the venue holds. */
+class RebuiltAccountTest {
+    private static final int FUNDS = 1_000_000;
+    private static final int BASE = 102;
+    private static final int REQUESTS_A_STEP = 40;
+    private static final List<String> STEPS = List.of(
+            "bands --instrument 11 --bps 2000 --reference 100",
+            "auction --instrument 11",
+            "resume --instrument 11",
+            "halt --instrument 11",
+            "resume --instrument 11",
+            "cancel-book --instrument 11",
+            "stop-account --account 1 --cancel-orders",
+            "resume-account --account 1",
+            "change-tick --instrument 11 --tick 2",
+            "bands --instrument 12 --bps 3000 --reference 100");
+
+    private final SplittableRandom random = new SplittableRandom(59);
+
+    @Test
+    @Timeout(300)
+    void theTraderAWatcherAndDropCopiesAgreeWithTheVenue(@TempDir Path folder) throws Exception {
+        try (var test = new TestCluster(folder.resolve("cluster"));
+                Cluster cluster = test.up("").open();
+                var trader = OpenVenueTest.logOn(cluster, cluster.tradeKey(1), "");
+                var other = OpenVenueTest.logOn(cluster, cluster.tradeKey(2), "");
+                var copy = DropCopyTest.dropCopy(cluster).awaitLogon()) {
+            test.ok("add-instrument --instrument 11 --symbol A-B --base " + BASE + " --quote 100 --tick 1 --lot 1");
+            for (int account = 1; account <= 2; account++) {
+                for (int asset : List.of(100, BASE)) {
+                    test.ok("deposit --account %d --asset %d --amount %d --id %1$d-%2$d".formatted(account, asset, FUNDS));
+                }
+            }
+            List<JsonNode> reports = new ArrayList<>();
+            int request = 0;
+            for (String step : STEPS) {
+                test.ok(step);
+                for (int sent = 0; sent < REQUESTS_A_STEP; sent++) {
+                    request++;
+                    other.send(anyRequest(request));
+                    readThroughAnswer(other, request, new ArrayList<>());
+                    trader.send(anyRequest(request));
+                    readThroughAnswer(trader, request, reports);
+                }
+            }
+            // Its cancel is the account's last report, since nobody else has anything on the way.
+            trader.send(order(++request) + "'side':'buy','price':'80','quantity':'1','tif':'ioc'}");
+            do {
+                reports.add(trader.expect("{}"));
+            } while (!is(reports.get(reports.size() - 1), "cancelled", request));
+
+            Account venue = held(test);
+            assertThat(venue.openLots).isNotEmpty();
+            assertThat(reports)
+                    .map(report -> report.path("type").asText())
+                    .contains("fill", "refused", "missed", "amended", "reduced", "cancelled");
+            assertThat(rebuiltFromJson(reports)).isEqualTo(venue);
+            try (var watcher = OpenVenueTest.logOn(cluster, OpenVenueTest.watchKey(cluster, 1), ",'last_report':0")) {
+                for (JsonNode report : reports) {
+                    assertThat((Object) watcher.expect("{}")).isEqualTo(report);
+                }
+            }
+            assertThat(rebuiltFromFix(copy, reports.size())).isEqualTo(venue);
+            copy.close();
+            try (var late = DropCopyTest.dropCopy(cluster, "LogonTag2=8015=0").awaitLogon()) {
+                assertThat(rebuiltFromFix(late, reports.size())).isEqualTo(venue);
+            }
+        }
+    }
+
+    private String anyRequest(int request) {
+        String side = "'side':'" + (random.nextBoolean() ? "buy" : "sell") + "',";
+        String lots = "'quantity':'" + random.nextInt(1, 9) + "'";
+        String limit = "'price':'" + anyPrice() + "'," + lots;
+        String change = "{'request':" + request + ",'symbol':'A-B','target':" + Math.max(1, request - random.nextInt(1, 6));
+        return switch (random.nextInt(14)) {
+            case 0 -> order(request) + side + "'market':true," + lots + "}";
+            case 1 -> order(request) + side + limit + ",'stop_price':'" + anyPrice() + "'}";
+            case 2 -> order(request) + side + limit + ",'tif':'" + List.of("ioc", "fok", "post").get(random.nextInt(3)) + "'}";
+            case 3 -> order(request) + side + limit + ",'self_trade':'cancel_both'}";
+            case 4 -> change + ",'type':'cancel'}";
+            case 5 -> change + ",'type':'reduce','quantity':'1'}";
+            case 6, 7 -> change + ",'type':'amend'," + limit + "}";
+            case 8, 9 -> change + ",'type':'replace'," + side + limit + "}";
+            default -> order(request) + side + limit + "}";
+        };
+    }
+
+    private int anyPrice() {
+        return 2 * random.nextInt(46, 55);
+    }
+
+    private static String order(int request) {
+        return "{'type':'new','symbol':'A-B','request':" + request + ",";
+    }
+
+    private static void readThroughAnswer(JsonTrader trader, int request, List<JsonNode> reports) throws Exception {
+        JsonNode report;
+        do {
+            report = trader.expect("{}");
+            reports.add(report);
+        } while (!is(report, "accepted", request) && !is(report, "refused", request));
+    }
+
+    private static boolean is(JsonNode report, String type, int request) {
+        return report.path("type").asText().equals(type) && report.path("request").asInt() == request;
+    }
+
+    private static Account held(TestCluster test) {
+        Account account = new Account();
+        test.ok("orders --account 1").stream()
+                .skip(1)
+                .map(row -> row.split(",", -1))
+                .forEach(row -> account.setOpen(Long.parseLong(row[1]), Long.parseLong(row[5])));
+        test.ok("balances --account 1").stream()
+                .map(row -> row.split(",", -1))
+                .filter(row -> row[1].equals("" + BASE))
+                .forEach(row -> account.buy("A-B", Long.parseLong(row[2]) + Long.parseLong(row[3]) - FUNDS));
+        return account;
+    }
+
+    private static Account rebuiltFromJson(List<JsonNode> reports) {
+        Account account = new Account();
+        for (JsonNode report : reports) {
+            account.setOpen(report.path("request").asLong(), report.path("open").asLong());
+            if (report.path("type").asText().equals("fill")) {
+                long lots = report.path("quantity").asLong();
+                account.buy(report.path("symbol").asText(), report.path("side").asText().equals("buy") ? lots : -lots);
+            }
+        }
+        return account;
+    }
+
+    private static Account rebuiltFromFix(StockInitiator copy, int lastReport) throws InterruptedException {
+        Account account = new Account();
+        Message report;
+        do {
+            report = copy.expect("35=8");
+            account.setOpen(Long.parseLong(field(report, 37).substring("1-".length())), Long.parseLong(field(report, 151)));
+            if (field(report, 150).equals("F")) {
+                long lots = Long.parseLong(field(report, 32));
+                account.buy(field(report, 55), field(report, 54).equals("1") ? lots : -lots);
+            }
+        } while (!field(report, 17).equals("1-" + lastReport));
+        assertThat(copy.rejects).isEmpty();
+        return account;
+    }
+
+    /** Open lots by request, and the position by symbol. */
+    private record Account(Map<Long, Long> openLots, Map<String, Long> positions) {
+        Account() {
+            this(new TreeMap<>(), new TreeMap<>());
+        }
+
+        void setOpen(long request, long lots) {
+            openLots.compute(request, (key, old) -> lots == 0 ? null : lots);
+        }
+
+        void buy(String symbol, long lots) {
+            positions.merge(symbol, lots, Long::sum);
+        }
+    }
+}
