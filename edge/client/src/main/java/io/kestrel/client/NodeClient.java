@@ -51,7 +51,11 @@ public final class NodeClient {
 
     /** See {@link NodeConnection#query}. */
     public DirectBuffer query(DirectBuffer body, Duration timeout) {
-        return Waiting.forResult(ask(open -> open.query(body, timeout)));
+        return Waiting.forResult(queryAsync(body, timeout));
+    }
+
+    public CompletableFuture<DirectBuffer> queryAsync(DirectBuffer body, Duration timeout) {
+        return ask(open -> open.query(body, timeout));
     }
 
     /** See {@link NodeConnection#read}. The sink runs on the connections' thread, so it must make no blocking call on them. */

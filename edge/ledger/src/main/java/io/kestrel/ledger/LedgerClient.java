@@ -9,6 +9,7 @@ import io.kestrel.ledger.statement.Daybook;
 import io.kestrel.requests.RequestSource;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 
 /** Asks one running ledger, from any thread. Needs a read, admin or node key. */
@@ -28,6 +29,12 @@ public final class LedgerClient implements RecordSource, Daybook {
             throw new KestrelException("the block of " + stream + " after ID " + afterId + " was damaged on its way");
         }
         return piece;
+    }
+
+    /** {@link #lastId}, for asking many ledgers at once. */
+    public CompletableFuture<Long> lastIdAsync(String stream) {
+        return node.queryAsync(LedgerCall.CODEC.encode(new LedgerCall.Read(stream, Long.MAX_VALUE)), READ_TIMEOUT)
+                .thenApply(reply -> ((Piece.End) Piece.CODEC.decode(reply)).lastId());
     }
 
     @Override

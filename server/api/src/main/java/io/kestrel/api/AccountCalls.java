@@ -221,7 +221,7 @@ final class AccountCalls {
             Account account, CallFields fields, Class<T> kind, String name, BiConsumer<T, ObjectNode> writer) {
         Cursor from = startOf(fields, Cursor::parse, Cursor::from);
         int limit = limitOf(fields);
-        AccountHistory.Page<T> page = account.backend.history().page(account.number, kind, from, limit);
+        AccountHistory.Page<T> page = account.backend.page(account.number, account.holder, kind, from, limit);
         ObjectNode out = account.answer();
         ArrayNode list = out.putArray(name);
         page.items().forEach(item -> writer.accept(item, list.addObject()));

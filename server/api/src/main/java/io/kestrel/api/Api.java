@@ -73,7 +73,7 @@ public final class Api {
     /** Takes in new trades, and rests if that was all of them. Call it over and over, on a thread that may block. */
     public void follow() {
         Backend now = backend;
-        if (!follower.step(now::record, now.venue.groups().size())) {
+        if (!follower.step(now::provedRecord, now.venue.groups().size(), now::unreadGroups)) {
             LockSupport.parkNanos(FOLLOW_NS);
         }
     }

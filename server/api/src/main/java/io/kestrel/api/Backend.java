@@ -11,11 +11,14 @@ import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.ledger.statement.AccountHistory;
 import io.kestrel.ledger.statement.PastListings;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.LoggedGroups;
 import io.kestrel.operations.Venue;
 import io.kestrel.operations.venue.DayCloser;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Streams;
+import io.kestrel.stream.Positions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -84,15 +87,55 @@ final class Backend {
         return new Copies(ledgers());
     }
 
-    /** For one thread. */
-    AccountHistory history() {
-        RecordSource record = record();
-        return new AccountHistory(
-                record,
-                List.copyOf(ledgers()),
-                venue.groups().size(),
-                new DayCloser(cluster, record),
-                System.currentTimeMillis());
+    /** For one reading, which must see all that was done before its first wait for each group. */
+    ProvedRecord provedRecord() {
+        Map<Integer, Recent<Positions>> ends = new HashMap<>();
+        return new ProvedRecord(
+                ledgers().stream()
+                        .map(ledger -> new ProvedRecord.Ledger(ledger, ledger::lastIdAsync))
+                        .toList(),
+                stream -> ends.computeIfAbsent(
+                                Streams.source(stream),
+                                group -> new Recent<>(Duration.ofDays(1), () -> GroupEnds.of(cluster, group)))
+                        .get()
+                        .output(stream)
+                        .last()
+                        .id(),
+                TIMEOUT);
+    }
+
+    /** Says which groups publish trades that this file does not know to read, or nothing. */
+    Optional<String> unreadGroups() {
+        return new LoggedGroups(cluster).omsGroupsNotInFile(TIMEOUT);
+    }
+
+    /** It says that there is no more only if that is proved. */
+    <T extends AccountHistory.Item> AccountHistory.Page<T> page(
+            int account, OmsClient holder, Class<T> kind, AccountHistory.Cursor from, int limit) {
+        ProvedRecord record = provedRecord();
+        int groups = venue.groups().size();
+        int own = venue.groups().indexOf(holder) + 1;
+        record.await(Streams.changes(own));
+        for (int group = 1; group <= groups; group++) {
+            // The taker's group publishes a trade.
+            if (group == own || kind == AccountHistory.Fill.class) {
+                record.await(Streams.trades(group));
+            }
+        }
+        var history = new AccountHistory(
+                record, List.copyOf(ledgers()), groups, new DayCloser(cluster, record), System.currentTimeMillis());
+        AccountHistory.Page<T> page;
+        try {
+            page = history.page(account, kind, from, limit);
+        } catch (IllegalArgumentException e) {
+            // The entry that it should follow may be in what the ledgers lack.
+            throw record.lack().isEmpty() ? e : new KestrelException(record.lack(), e);
+        }
+        // Afterwards, since a group may be added meanwhile.
+        unreadGroups().ifPresent(cause -> {
+            throw new KestrelException(cause);
+        });
+        return record.vouchFor(page);
     }
 
     private List<LedgerClient> ledgers() {

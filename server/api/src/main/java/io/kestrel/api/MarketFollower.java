@@ -35,14 +35,24 @@ final class MarketFollower {
         return System.nanoTime() - levelNs < STALE_NS ? "" : cause;
     }
 
-    /** Returns whether more is due at once. */
-    boolean step(Supplier<RecordSource> record, int omsGroups) {
+    /**
+     * Returns whether more is due at once.
+     *
+     * @param unreadGroups says which groups there are beyond {@code omsGroups}, if any
+     */
+    boolean step(Supplier<ProvedRecord> record, int omsGroups, Supplier<Optional<String>> unreadGroups) {
         long startNs = System.nanoTime();
         try {
+            Optional<String> unread = unreadGroups.get();
+            if (unread.isPresent()) {
+                cause = unread.get();
+                levelNs = startNs - STALE_NS;
+                return false;
+            }
+            ProvedRecord source = record.get();
             boolean more = false;
             for (int group = 1; group <= omsGroups; group++) {
                 int each = group;
-                RecordSource source = record.get();
                 more |= follow(
                         source,
                         Streams.trades(group),
@@ -54,8 +64,8 @@ final class MarketFollower {
                     history.add(-each, List.of(), last);
                 });
             }
-            cause = "reading the ledgers' trades";
-            levelNs = more ? levelNs : startNs;
+            cause = source.lack().isEmpty() ? "reading the ledgers' trades" : source.lack();
+            levelNs = more || !source.lack().isEmpty() ? levelNs : startNs;
             return more;
         } catch (KestrelException e) {
             cause = String.valueOf(e.getMessage());
@@ -66,18 +76,41 @@ final class MarketFollower {
     private void bust(RecordSource record, int omsGroups, Trade trade) {
         history.bust(trade, (candle, visitor) -> {
             for (int group = 1; group <= omsGroups; group++) {
-                new TradeSearch(record, group, trade.matchingGroup)
-                        .forEach(
-                                candle.firstId(),
-                                candle.lastId(),
-                                history.cursor(group).id(),
-                                visitor);
+                long addedId = history.cursor(group).id();
+                new TradeSearch(wholeThrough(record, addedId), group, trade.matchingGroup)
+                        .forEach(candle.firstId(), candle.lastId(), addedId, visitor);
             }
         });
     }
 
+    /** A stream that ends at an ID, and fails where it would leave out anything before that. */
+    private static RecordSource wholeThrough(RecordSource record, long lastId) {
+        return (stream, afterId) -> {
+            if (afterId >= lastId) {
+                return new Piece.End(lastId, "");
+            }
+            Piece piece = record.read(stream, afterId);
+            if (piece instanceof Piece.Held || isGone(piece)) {
+                return piece;
+            }
+            throw unsupplied(stream, afterId, piece);
+        };
+    }
+
+    /** Whether it is a gap that no ledger can fill. */
+    private static boolean isGone(Piece piece) {
+        return piece instanceof Piece.Missing missing
+                && missing.gap().cause() != Gap.Cause.DAMAGED
+                && missing.unanswered().isEmpty();
+    }
+
+    private static KestrelException unsupplied(String stream, long afterId, Piece piece) {
+        return new KestrelException("no ledger that answers supplies ID " + (afterId + 1) + " of " + stream
+                + (piece.unanswered().isEmpty() ? "" : ", and another may have it: " + piece.unanswered()));
+    }
+
     private boolean follow(
-            RecordSource record,
+            ProvedRecord record,
             String stream,
             int cursor,
             Function<Reader, Optional<Trade>> decoder,
@@ -85,7 +118,7 @@ final class MarketFollower {
         Position first = history.cursor(cursor);
         Position last = first;
         List<Trade> trades = new ArrayList<>();
-        long postedId = record.lastId(stream);
+        long postedId = record.await(stream);
         if (postedId < first.id()) {
             throw new KestrelException("the ledgers have yet to reach ID " + first.id() + " of " + stream);
         }
@@ -100,12 +133,10 @@ final class MarketFollower {
                     decoder.apply(message).ifPresent(trades::add);
                 }
                 last = held.block().last();
-            } else if (piece instanceof Piece.Missing missing
-                    && missing.gap().cause() != Gap.Cause.DAMAGED
-                    && missing.unanswered().isEmpty()) {
+            } else if (piece instanceof Piece.Missing missing && isGone(missing)) {
                 last = missing.gap().to();
             } else {
-                throw new KestrelException("no ledger that answers supplies ID " + (last.id() + 1) + " of " + stream);
+                throw unsupplied(stream, last.id(), piece);
             }
         }
         if (!last.equals(first)) {

@@ -6,6 +6,8 @@ import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Bust;
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
@@ -14,10 +16,13 @@ import io.kestrel.protocol.Writer;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,13 +37,14 @@ class MarketHistoryTest {
 
     private final List<Trade> all = new ArrayList<>();
     private final List<List<Block>> streams = List.of(new ArrayList<>(), new ArrayList<>());
+    private final List<Block> changes = new ArrayList<>();
 
     @Test
     void twoGroupsTradesGiveTheCandlesOfTheirResultsOrderAcrossRestarts() throws Exception {
         trade(1);
         for (int posted : new int[] {7, 7, 900, TRADES}) {
             try (var history = new MarketHistory(folder)) {
-                new MarketFollower(history).step(() -> record(posted), 2);
+                step(new MarketFollower(history), record(posted), 2);
             }
         }
 
@@ -53,11 +59,11 @@ class MarketHistoryTest {
             var follower = new MarketFollower(history);
             assertThat(follower.trouble()).isNotEmpty();
             trade(1);
-            follower.step(() -> record(100), 2);
+            step(follower, record(100), 2);
             trade(2);
 
-            assertThat(follower.step(() -> record(TRADES), 2)).isTrue();
-            assertThat(follower.step(() -> record(TRADES), 2)).isFalse();
+            assertThat(step(follower, record(TRADES), 2)).isTrue();
+            assertThat(step(follower, record(TRADES), 2)).isFalse();
 
             assertThat(follower.trouble()).isEmpty();
             assertHasAll(history);
@@ -76,10 +82,10 @@ class MarketHistoryTest {
                 : afterId < start.id() ? new Piece.Missing(jump) : new Piece.End(start.id(), "");
         try (var history = new MarketHistory(folder)) {
             var follower = new MarketFollower(history);
-            follower.step(() -> record(200), 1);
+            step(follower, record(200), 1);
 
-            assertThat(follower.step(() -> restored, 1)).isEqualTo(kept < 200);
-            assertThat(follower.step(() -> restored, 1)).isFalse();
+            assertThat(step(follower, restored, 1)).isEqualTo(kept < 200);
+            assertThat(step(follower, restored, 1)).isFalse();
 
             assertThat(history.candles(5, MarketHistory.DAY_MS, 0, 10 * MarketHistory.DAY_MS).values().stream()
                             .mapToLong(Candle::count)
@@ -93,12 +99,12 @@ class MarketHistoryTest {
     void aFileThatIsAheadOfTheRecordIsNotServed() throws Exception {
         trade(1);
         try (var history = new MarketHistory(folder)) {
-            new MarketFollower(history).step(() -> record(200), 1);
+            step(new MarketFollower(history), record(200), 1);
             var restarted = new MarketFollower(history);
 
-            restarted.step(() -> record(100), 1);
+            step(restarted, record(100), 1);
             assertThat(restarted.trouble()).contains("have yet to reach");
-            restarted.step(() -> record(200), 1);
+            step(restarted, record(200), 1);
             assertThat(restarted.trouble()).isEmpty();
         }
     }
@@ -122,6 +128,102 @@ class MarketHistoryTest {
         }
     }
 
+    @Test
+    void aLedgerThatIsBehindOrderManagementIsNotServed() throws Exception {
+        trade(1);
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history);
+
+            follower.step(() -> proved(record(101), ledger(record(100))), 2, Optional::empty);
+            assertThat(follower.trouble()).contains("has posted ID 101 of trades-2");
+            follower.step(() -> proved(record(101), ledger(record(101))), 2, Optional::empty);
+            assertThat(follower.trouble()).isEmpty();
+        }
+    }
+
+    @Test
+    void aSilentLedgerIsNotWaitedFor() throws Exception {
+        trade(1);
+        var frozen = new ProvedRecord.Ledger(
+                (stream, afterId) -> {
+                    throw new AssertionError("it would wait for the frozen ledger");
+                },
+                stream -> new CompletableFuture<>());
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history);
+
+            follower.step(() -> proved(record(TRADES), frozen, ledger(record(TRADES))), 2, Optional::empty);
+
+            assertThat(follower.trouble()).isEmpty();
+            assertHasAll(history);
+        }
+    }
+
+    @Test
+    void nothingIsServedOnceTheFileLacksAGroup() throws Exception {
+        trade(1);
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history);
+            step(follower, record(100), 1);
+
+            follower.step(() -> proved(record(100), ledger(record(100))), 1, () -> Optional.of("it lacks oms-2"));
+
+            assertThat(follower.trouble()).isEqualTo("it lacks oms-2");
+        }
+    }
+
+    @Test
+    void aBustWaitsUntilEveryGroupsTradesCanBeReadAgain() throws Exception {
+        trade(1);
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history);
+            step(follower, record(TRADES), 2);
+            // Every minute has one trade or two, and some have one of each group.
+            List.copyOf(all.subList(0, 100)).stream()
+                    .filter(trade -> trade.resultId % 6 == 0)
+                    .forEach(this::bust);
+            RecordSource ofGroup1 = (stream, afterId) ->
+                    record(Streams.source(stream) == 1 ? TRADES : 0).read(stream, afterId);
+
+            step(follower, ofGroup1, 2);
+            step(follower, record(TRADES), 2);
+
+            assertHasAll(history);
+        }
+    }
+
+    private void bust(Trade trade) {
+        all.remove(trade);
+        var reversal = new Change.Reversal(Bust.of(trade, 1, 1), true, Change.Part.PAYMENT);
+        change(new Change.Transferred("bust", 0, 1, 1, 0, 1, List.of(reversal)));
+    }
+
+    private void change(Change.Event event) {
+        var out = new Writer();
+        Change.CODEC.write(new Change(1, 0, 0, event), out.beginMessage());
+        out.endMessage();
+        append(changes, out);
+    }
+
+    private static void append(List<Block> blocks, Writer message) {
+        Position after =
+                blocks.isEmpty() ? Position.START : blocks.get(blocks.size() - 1).last();
+        blocks.add(Block.of(after, 1, message.view()));
+    }
+
+    /** With one ledger, which has all that order management has written. */
+    private static boolean step(MarketFollower follower, RecordSource record, int omsGroups) {
+        return follower.step(() -> proved(record, ledger(record)), omsGroups, Optional::empty);
+    }
+
+    private static ProvedRecord proved(RecordSource written, ProvedRecord.Ledger... ledgers) {
+        return new ProvedRecord(List.of(ledgers), written::lastId, Duration.ZERO);
+    }
+
+    private static ProvedRecord.Ledger ledger(RecordSource rows) {
+        return new ProvedRecord.Ledger(rows, stream -> CompletableFuture.completedFuture(rows.lastId(stream)));
+    }
+
     private void assertHasAll(MarketHistory history) {
         for (long minutes : new long[] {1, 15, 60, 240, 1_440}) {
             long lengthMs = minutes * MarketHistory.MINUTE_MS;
@@ -134,7 +236,7 @@ class MarketHistoryTest {
         }
         assertThat(history.latest(5).stream().map(Trade::id))
                 .isEqualTo(all.stream()
-                        .skip(TRADES - MarketHistory.MOST_TRADES)
+                        .skip(all.size() - MarketHistory.MOST_TRADES)
                         .map(Trade::id)
                         .toList());
         assertThat(history.latest(6)).isEmpty();
@@ -180,18 +282,16 @@ class MarketHistoryTest {
             var out = new Writer();
             trade.write(out.beginMessage());
             out.endMessage();
-            List<Block> blocks = streams.get(random.nextInt(2));
-            Position after = blocks.isEmpty()
-                    ? Position.START
-                    : blocks.get(blocks.size() - 1).last();
-            blocks.add(Block.of(after, 1, out.view()));
+            append(streams.get(random.nextInt(2)), out);
         }
     }
 
     private RecordSource record(int mostPosted) {
         return (stream, afterId) -> {
-            List<Block> blocks = streams.get(Streams.source(stream) - 1);
-            int posted = Streams.kind(stream).equals("changes") ? 0 : Math.min(mostPosted, blocks.size());
+            List<Block> blocks = Streams.kind(stream).equals("trades")
+                    ? streams.get(Streams.source(stream) - 1)
+                    : Streams.source(stream) == 1 ? changes : List.of();
+            int posted = Math.min(mostPosted, blocks.size());
             return afterId < posted ? new Piece.Held(blocks.get((int) afterId)) : new Piece.End(posted, "");
         };
     }

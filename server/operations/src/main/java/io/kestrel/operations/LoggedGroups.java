@@ -38,7 +38,14 @@ public final class LoggedGroups {
         require(Waiting.forResult(lacking(TIMEOUT)));
     }
 
-    /** The same, for what has been done wherever it could be. */
+    /** Says which order-management groups the file lacks, or nothing. Fails if none answers. */
+    public Optional<String> omsGroupsNotInFile(Duration timeout) {
+        return describe(Waiting.forResult(lacking(timeout)).stream()
+                .filter(group -> Streams.kind(group).equals("oms"))
+                .toList());
+    }
+
+    /** As {@link #requireInFile}, for what has been done wherever it could be. */
     public void requireInFileAfterActing() {
         try {
             requireInFile();
