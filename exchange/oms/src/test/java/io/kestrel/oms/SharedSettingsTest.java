@@ -245,8 +245,10 @@ class SharedSettingsTest {
 
         trade(1, 100);
 
-        assertThat(trader.reports(Report.Kind.FILL)).noneMatch(fill -> fill.request == stop.number);
-        assertThat(trader.reports(Report.Kind.CANCELLED)).singleElement().matches(report -> report.request == stop.number);
+        assertThat(trader.reports(Report.Kind.FILL, Report.Kind.CANCELLED))
+                .filteredOn(report -> report.request == stop.number)
+                .map(report -> report.kind)
+                .containsExactly(Report.Kind.CANCELLED);
     }
 
     @ParameterizedTest
