@@ -8,7 +8,10 @@ The bytes do not join the submitter's backlogs, where they would keep other trad
 
 **Left.** The earlier entry shows that any bound only moves the limit. It has moved from 4 KiB to a share of a pool: 12 MiB for a lone binary trader, where the Java client has under 2 MiB unanswered by default.
 Beyond it the silence is excused as before. Closing the session there would shut the hole, but would cancel a live trader's orders for a backlog, and refuse a fast writer. Both are promised not to happen.
-A session that only inherits protected orders is not read ahead, which `inheritedOrdersGoWhenTheirPausedHeirFreezes` shows as an expected failure.
+`TextConnectionTest.aTraderThatFreezesBehindMoreThanIsReadAheadIsClosed` shows it as an expected failure.
+
+**A hole in the first fix.** It went by the logon, so a session that only inherited protected orders was not read ahead. Only order management knows of those, and under rules 6 a bit of its answer to the login says so.
+Reading ahead for every session would need no bit, but any flood would then use up the pool that protected sessions need. `inheritedOrdersGoWhenTheirPausedHeirFreezes` was expected to fail.
 
 **Test.** `HeldRequestsTest.theOrdersOfAPausedTraderGoWhenSheFreezes`, which was expected to fail, and `TextConnectionTest.aPausedTraderWithCancelOnDisconnectIsClosedOnlyIfItFreezes`.
 

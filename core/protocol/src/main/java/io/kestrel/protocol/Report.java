@@ -202,6 +202,10 @@ public final class Report {
     @Wire(at = 11, in = "LOGGED_IN")
     public long lastReport;
 
+    /** The session did not ask for cancel-on-disconnect, but its end cancels the orders of one that did. From the sixth rules on. */
+    @Head(bit = 4, in = "LOGGED_IN")
+    public boolean inheritsProtection;
+
     /**
      * Numbered kinds only: the Unix time of the log entry that decided it. It is zero in reports from 0.1.0, and a report
      * with zero is written as 0.1.0 wrote it.

@@ -45,7 +45,6 @@ final class BinaryConnection implements BrokerPort {
     private @Nullable BaseSession session;
     private @Nullable Pulse pulse;
     private boolean hasClock;
-    private boolean cancelsOnDisconnect;
     private boolean paused;
 
     /** Whether frames are read in spite of a pause, and held. */
@@ -109,7 +108,7 @@ final class BinaryConnection implements BrokerPort {
 
     /** Only by reading a paused trader can one tell whether it has frozen, and that matters if its orders must then go. */
     private boolean isSilenceOwnDoing() {
-        if (paused && cancelsOnDisconnect) {
+        if (paused && requireNonNull(session).cancelsOnDisconnect()) {
             readsAhead = true;
             listenAsNeeded();
         }
@@ -244,7 +243,6 @@ final class BinaryConnection implements BrokerPort {
         }
         logon.requireSupported();
         hasClock = logon.clockMs() != 0;
-        cancelsOnDisconnect = logon.cancelOnDisconnect();
         logonDeadline.cancel();
         BaseSession started = first instanceof TraderMessage.BrokerLogon brokers
                 ? sessions.logOn(link.identity(), brokers, this, openedNs)

@@ -57,6 +57,11 @@ public abstract sealed class BaseSession permits Session, RangeSession {
 
     public abstract boolean isLoggedOn();
 
+    /** Whether its end cancels orders: its own, or those that it has inherited. */
+    public boolean cancelsOnDisconnect() {
+        return logon.cancelOnDisconnect();
+    }
+
     /** The instruments of the account's group. Known once the session is logged on. */
     public abstract Listings listings();
 

@@ -57,6 +57,7 @@ public final class Session extends BaseSession {
 
     private boolean loginSent;
     private boolean loggedOn;
+    private boolean inheritsProtection;
     private long number;
 
     /** The last number used, counting requests that are still on their way to order management. */
@@ -90,6 +91,11 @@ public final class Session extends BaseSession {
     @Override
     public boolean isLoggedOn() {
         return loggedOn;
+    }
+
+    @Override
+    public boolean cancelsOnDisconnect() {
+        return inheritsProtection || super.cancelsOnDisconnect();
     }
 
     /** Whether its key only watches the account. */
@@ -481,6 +487,7 @@ public final class Session extends BaseSession {
                 end(Outcome.FENCED);
             }
         } else if (delivery == null && loginSent) {
+            inheritsProtection = report.inheritsProtection;
             begin(report.session, new Point(report.lastRequest, report.lastReport, streamId));
         }
     }

@@ -79,7 +79,6 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     /** The earliest time at which the bytes that are being read can have come. */
     private long readingArrivedNs;
 
-    private boolean cancelsOnDisconnect;
     /** Whether it reads far beyond the messages that it can take. */
     private boolean readsAhead;
 
@@ -154,7 +153,6 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     private void logOn(String key, TraderMessage.Logon logon, Function<Identity, BaseSession> start) {
         logon.requireSupported();
-        cancelsOnDisconnect = logon.cancelOnDisconnect();
         long arrivedNs = arrivedNs();
         long readNs = server.loop().nanoTime();
         Function<Identity, BaseSession> open = identity -> {
@@ -269,7 +267,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     /** Only by reading a paused trader can one tell whether it has frozen, and that matters if its orders must then go. */
     private boolean isSilenceOwnDoing() {
-        if (cancelsOnDisconnect && session != null && isDeaf()) {
+        if (session != null && session.cancelsOnDisconnect() && isDeaf()) {
             readsAhead = true;
             serveSoon();
         }

@@ -16,6 +16,7 @@ import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.TraderMessage;
+import io.kestrel.testkit.KnownBug;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -85,6 +86,26 @@ class TextConnectionTest {
             }
 
             assertThat(connection.ends).isEqualTo(freezes ? List.of(CloseCause.SILENT) : List.of());
+        });
+    }
+
+    /** Behind more than the gateway can hold, a live trader's heartbeats would not arrive either. */
+    @Test
+    void aTraderThatFreezesBehindMoreThanIsReadAheadIsClosed() {
+        withConnection(connection -> {
+            connection.logOnAsking(true);
+            AtomicInteger beats = new AtomicInteger();
+            connection.startPulse(20, beats::incrementAndGet);
+            connection.pauseReads(true);
+            connection.receive("x".repeat((int) connection.unreadLimitBytes() * 3 / 4));
+            while (beats.get() < 10 && connection.ends.isEmpty()) {
+                connection.runDueTimers();
+            }
+
+            KnownBug.expectFailure(
+                    "O3",
+                    "it stays",
+                    () -> assertThat(connection.ends).as("it stays").isNotEmpty());
         });
     }
 

@@ -236,6 +236,7 @@ public final class Reporter {
     public void loggedIn(int slot) {
         other.token = accounts.detail(slot, Accounts.TOKEN);
         other.lastReport = accounts.get(slot, Accounts.LAST_REPORT);
+        other.inheritsProtection = venue.hasRules6() && accounts.extra(slot, Accounts.PROTECTED_THROUGH) != 0;
         sendToSession(Kind.LOGGED_IN, accounts.view(slot));
     }
 
@@ -243,6 +244,7 @@ public final class Reporter {
     public void brokerLoggedIn(long handle, long firstTicket, long epoch) {
         other.token = handle;
         other.lastReport = epoch;
+        other.inheritsProtection = false;
         sendToSession(Kind.LOGGED_IN, AccountRange.BROKERS, firstTicket, 0);
     }
 

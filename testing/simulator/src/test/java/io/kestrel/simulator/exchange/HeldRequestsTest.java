@@ -15,7 +15,6 @@ import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -116,21 +115,19 @@ class HeldRequestsTest {
         assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
     }
 
-    /** Only order management knows that this session has orders to lose, so the gateway does not read ahead for it. */
-    @Test
-    void inheritedOrdersGoWhenTheirPausedHeirFreezes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inheritedOrdersGoWhenTheirPausedHeirFreezes(boolean freezes) {
         Seat heir = floor.logOn(FIRST_ACCOUNT, WATCHED);
         hold(1);
         heir.order(20_000, true, GTC);
         hold(2);
-        floor.desk.pause();
+        if (freezes) {
+            floor.desk.pause();
+        }
         hold(8);
-        int left = floor.orders(FIRST_ACCOUNT).size();
 
-        KnownBug.expectFailure(
-                "O3",
-                "1 order is left",
-                () -> assertThat(left).as("%d order is left", left).isZero());
+        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(freezes ? 0 : 1);
     }
 
     @Test
