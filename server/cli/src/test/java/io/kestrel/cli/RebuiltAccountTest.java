@@ -38,8 +38,9 @@ class RebuiltAccountTest {
     @Test
     @Timeout(300)
     void theTraderAWatcherAndDropCopiesAgreeWithTheVenue(@TempDir Path folder) throws Exception {
+        // A lone gateway sends no trader away when its host is busy.
         try (var test = new TestCluster(folder.resolve("cluster"));
-                Cluster cluster = test.up("").open();
+                Cluster cluster = test.up("--gateways 1").open();
                 var trader = OpenVenueTest.logOn(cluster, cluster.tradeKey(1), "");
                 var other = OpenVenueTest.logOn(cluster, cluster.tradeKey(2), "");
                 var copy = DropCopyTest.dropCopy(cluster).awaitLogon()) {
