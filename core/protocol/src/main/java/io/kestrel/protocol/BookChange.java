@@ -20,7 +20,10 @@ public final class BookChange {
         LAPSED,
         /** An earlier trade has been undone. It has that trade's fields but changes no level, so it is sent as the removal of no lots. */
         @Head.SentAs("REMOVED")
-        BUSTED
+        BUSTED,
+        /** A watch has begun, and the instrument's changes just before it were not written. It is sent as the addition of no lots. */
+        @Head.SentAs("ADDED")
+        WATCHED
     }
 
     @Head(bit = 0, width = 2)
@@ -38,9 +41,10 @@ public final class BookChange {
     @Wire(at = 3)
     public long lots;
 
-    // Trades and busts only, and zero in those from 0.1.0: the log's time, and two parts of the trade's ID.
+    // The log's time, and two parts of a trade's ID. They are zero in trades from 0.1.0.
     @Wire(at = 4, in = "TRADED", presence = ENDS_IF_ZERO, size = WIDE)
     @Wire(at = 8, in = "BUSTED", size = WIDE)
+    @Wire(at = 11, in = "WATCHED", size = WIDE)
     public long timeMs;
 
     @Wire(at = 5, in = "TRADED", size = SMALL)

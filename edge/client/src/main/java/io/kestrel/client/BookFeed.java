@@ -227,7 +227,7 @@ public final class BookFeed {
             }
             if (followed != null && change.kind == BookChange.Kind.LAPSED) {
                 end(followed, "the watch was not renewed in time");
-            } else if (followed != null) {
+            } else if (followed != null && change.kind != BookChange.Kind.WATCHED) {
                 followed.book.apply(lastId, change);
                 if (followed.book.isWhole()) {
                     followed.listener.onChange(lastId, change);

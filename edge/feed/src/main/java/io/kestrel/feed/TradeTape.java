@@ -31,7 +31,7 @@ final class TradeTape implements BookFeed.Tap {
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
     private final Map<Integer, NavigableMap<Long, Print>> byInstrument = new HashMap<>();
 
-    /** For each instrument, where its watch last ran out. */
+    /** For each instrument, where a watch last began or ran out. */
     private final Map<Integer, Long> lapses = new HashMap<>();
 
     private long afterId;
@@ -49,7 +49,7 @@ final class TradeTape implements BookFeed.Tap {
     @Override
     public void onChange(long streamId, BookChange change) {
         lastId = streamId;
-        if (change.kind == BookChange.Kind.LAPSED) {
+        if (change.kind == BookChange.Kind.LAPSED || change.kind == BookChange.Kind.WATCHED) {
             lapses.put(change.instrument, streamId);
         } else if (Print.isOne(change)) {
             Entry entry = new Entry(change.instrument, Print.of(streamId, change));

@@ -78,6 +78,15 @@ class TradesViewTest {
                 .isEqualTo("{'type':'trades','symbol':'A/B','through':3011,'era':7,'trades':[]}");
     }
 
+    @Test
+    void anIdFromBeforeTheWatchBeganIsAGap() {
+        tape.onChange(1_001, Books.change(BookChange.Kind.WATCHED, false, 0, 0));
+        tradeThrough(1_010);
+
+        assertThat(after(1_000)).isInstanceOf(SubscriberPage.Gap.class);
+        assertThat(after(1_001)).isInstanceOf(SubscriberPage.Part.class);
+    }
+
     private @Nullable SubscriberPage after(long id) {
         return view.page(new PageStart.AfterTrade(id, 0), 0);
     }

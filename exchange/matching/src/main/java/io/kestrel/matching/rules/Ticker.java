@@ -80,6 +80,11 @@ public final class Ticker {
 
     public BookCall.Page watch(int instrument, long timeMs) {
         int book = ruleBook.hasRules3() ? queues.books.find(instrument) : queues.books.book(instrument);
+        if (ruleBook.hasRules6() && !hasWatch(book, instrument)) {
+            change.instrument = instrument;
+            change.timeMs = Math.max(1, timeMs);
+            write(BookChange.Kind.WATCHED, false, 0, 0);
+        }
         if (book == Pool.NONE) {
             int word = instrument / Long.SIZE;
             awaited.grow(word + 1);
@@ -88,6 +93,18 @@ public final class Ticker {
         watchedUntilMs.grow(book + 1);
         watchedUntilMs.set(book, timeMs + (ruleBook.isFirst() ? BookCall.Watch.LEASE_MS : HALF_LEASE_MS));
         return page(List.of(), false, BookCall.Standing.PLAIN);
+    }
+
+    /** Whether it has been watched, and no lapse has been written since. */
+    private boolean hasWatch(int book, int instrument) {
+        return book != Pool.NONE && book < watchedUntilMs.length()
+                ? watchedUntilMs.get(book) != 0
+                : isAwaited(instrument);
+    }
+
+    private boolean isAwaited(int instrument) {
+        int word = instrument / Long.SIZE;
+        return word < awaited.length() && (awaited.get(word) & 1L << instrument) != 0;
     }
 
     /** Whether any book has ever been watched. */
@@ -104,8 +121,7 @@ public final class Ticker {
 
     /** Books are numbered in the order of their first requests, so each new one comes here. */
     private boolean takeOverWatch(int book, int instrument) {
-        int word = instrument / Long.SIZE;
-        if (word >= awaited.length() || (awaited.get(word) & 1L << instrument) == 0) {
+        if (!isAwaited(instrument)) {
             return false;
         }
         watchedUntilMs.grow(book + 1);

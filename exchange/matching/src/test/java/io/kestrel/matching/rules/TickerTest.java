@@ -94,7 +94,7 @@ class TickerTest {
         venue.apply(
                 venue.machine,
                 LongStream.rangeClosed(1, 70_000).mapToObj(TickerTest::bid).toList());
-        unread.addAll(changes());
+        unread.addAll(messages());
         read(book, unread.size());
         book.endPage(stale);
         assertThat(book.beginPage()).isEqualTo(query);
@@ -120,6 +120,27 @@ class TickerTest {
     void aWatchThatIsNotRenewedEndsWithOneNotice() {
         watch(1, 1000);
         assertThat(secondsUntilLapse(1000)).isBetween(180, 182);
+    }
+
+    @Example
+    void theStreamShowsWhereAWatchBeginsButNoRenewal() {
+        watch(1, 1000);
+        watch(1, 1000);
+        venue.trade(bid(++requests));
+        watch(1, 1000);
+        assertThat(messages()).map(change -> change.kind).containsExactly(BookChange.Kind.WATCHED, BookChange.Kind.ADDED);
+
+        secondsUntilLapse(1000);
+        watch(1, 400_000);
+        assertThat(messages()).map(change -> change.kind + " " + change.instrument).containsExactly("WATCHED 1");
+    }
+
+    @Example
+    void aWatchOfTheFifthRulesWritesNothing() {
+        venue = new Venue(5);
+        watch(1, 1000);
+
+        assertThat(messages()).isEmpty();
     }
 
     @Example
@@ -207,7 +228,7 @@ class TickerTest {
         long fills = venue.trade(flow.nextBlock()).stream()
                 .filter(result -> result.contains(" i" + book.instrument() + " FILL "))
                 .count();
-        List<BookChange> changes = changes();
+        List<BookChange> changes = messages();
         assertThat(changes).allMatch(change -> change.instrument == book.instrument());
         assertThat(changes)
                 .filteredOn(change -> change.kind == BookChange.Kind.TRADED)
@@ -217,6 +238,12 @@ class TickerTest {
     }
 
     private List<BookChange> changes() {
+        return messages().stream()
+                .filter(change -> change.kind != BookChange.Kind.WATCHED)
+                .toList();
+    }
+
+    private List<BookChange> messages() {
         return venue.drain("book-1", message -> new BookChange().read(message));
     }
 

@@ -212,7 +212,7 @@ public final class StreamCsv {
             of = BookChange.class,
             except = {"generation", "resultId"})
     private void change(StringBuilder row) {
-        boolean level = change.read(message).kind != BookChange.Kind.LAPSED;
+        boolean level = change.read(message).kind != BookChange.Kind.LAPSED && change.kind != BookChange.Kind.WATCHED;
         row.append(label(change.kind));
         field(row, change.instrument);
         row.append(!level ? "," : change.buy ? ",buy" : ",sell");
