@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Each instrument's candles and latest trades, in a SQLite file that holds nothing but what the record does. For any thread. */
@@ -169,7 +170,8 @@ final class MarketHistory implements AutoCloseable {
     }
 
     /**
-     * Takes a trade out, and may be repeated. A high or a low cannot be subtracted, so its minute is added up again: {@code reread} must
+     * Takes a trade out, and may be repeated. A high or a low cannot be subtracted, so its minute is added up again, and an older trade
+     * may have to take its place among the latest. {@code reread} must
      * visit the trades of its matching group that have been added, from a candle's first through its last.
      */
     void bust(Trade trade, BiConsumer<Candle, Consumer<Trade>> reread) {
@@ -177,13 +179,20 @@ final class MarketHistory implements AutoCloseable {
         busted.add(trade.id());
         Slot minute = minuteOf(trade);
         Map<Slot, Candle> rest = new HashMap<>();
-        for (Candle old : inTransaction(() -> read(minute, minute.startMs + 1)).values()) {
-            reread.accept(old, other -> {
-                if (minuteOf(other).equals(minute) && !busted.contains(other.id())) {
+        var newest = new TreeMap<Long, Trade>();
+        Map<Long, Candle> doubted = inTransaction(() -> read(minute, minute.startMs + 1));
+        doubted.putAll(inTransaction(() -> minutesToRefillFrom(minute.listing, trade.id())));
+        doubted.forEach((startMs, old) -> reread.accept(old, other -> {
+            if (minuteOf(other).equals(new Slot(minute.listing, MINUTE_MS, startMs)) && !busted.contains(other.id())) {
+                if (startMs == minute.startMs) {
                     rest.merge(minute, Candle.of(other), Candle::and);
                 }
-            });
-        }
+                newest.put(other.resultId, copyOf(other));
+                if (newest.size() > MOST_TRADES) {
+                    newest.pollFirstEntry();
+                }
+            }
+        }));
         inTransaction(() -> {
             replace(minute, rest.values());
             for (int at = STORED_MS.size() - 2; at >= 0; at--) {
@@ -193,9 +202,34 @@ final class MarketHistory implements AutoCloseable {
                         read(whole.within(STORED_MS.get(at + 1)), whole.startMs + whole.lengthMs)
                                 .values());
             }
-            store(listingOf(trade), List.of(), busted);
+            store(minute.listing, newest.values(), busted);
             return bound("REPLACE INTO busts VALUES (?)", trade.id().toString()).executeUpdate();
         });
+    }
+
+    /** By their starts: the minutes with trades that may be among the latest once this one has gone, but are not stored. */
+    private Map<Long, Candle> minutesToRefillFrom(long listing, TradeId going) throws SQLException {
+        List<Trade> stored = readLatest(listing);
+        Map<Long, Candle> minutes = new HashMap<>();
+        if (stored.stream().noneMatch(trade -> trade.id().equals(going))) {
+            return minutes;
+        }
+        // Clocks can step back, so the minutes are told by their IDs: the last that ends before those stored, and any across their start.
+        String query = "WITH older AS (SELECT start_ms, last_id FROM candles"
+                + " WHERE instrument = ?1 AND length_ms = ?2 AND first_id < ?3) SELECT start_ms FROM older"
+                + " WHERE last_id >= (SELECT coalesce(max(last_id), 0) FROM older WHERE last_id < ?3)";
+        try (ResultSet row = bound(query, listing, MINUTE_MS, stored.get(0).resultId).executeQuery()) {
+            while (row.next()) {
+                minutes.putAll(read(new Slot(listing, MINUTE_MS, row.getLong(1)), row.getLong(1) + 1));
+            }
+        }
+        return minutes;
+    }
+
+    private static Trade copyOf(Trade trade) {
+        var out = new Writer();
+        trade.write(out);
+        return new Trade().read(new Reader().wrap(out.view()));
     }
 
     void clear() {
@@ -311,9 +345,10 @@ final class MarketHistory implements AutoCloseable {
         return trades;
     }
 
-    private void store(long listing, List<Trade> more, Set<TradeId> busted) throws SQLException {
+    private void store(long listing, Collection<Trade> more, Set<TradeId> busted) throws SQLException {
         List<Trade> all = readLatest(listing);
-        all.addAll(more);
+        Set<Long> stored = all.stream().map(trade -> trade.resultId).collect(Collectors.toSet());
+        more.stream().filter(trade -> !stored.contains(trade.resultId)).forEach(all::add);
         all.removeIf(trade -> busted.contains(trade.id()));
         all.sort(Comparator.comparingLong(trade -> trade.resultId));
         var out = new Writer();

@@ -192,6 +192,21 @@ class MarketHistoryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, MarketHistory.MOST_TRADES + 5})
+    void olderTradesTakeThePlacesOfBustedOnes(int busts) throws Exception {
+        trade(1);
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history);
+            step(follower, record(TRADES), 2);
+            List.copyOf(all.subList(TRADES - busts, TRADES)).forEach(this::bust);
+
+            step(follower, record(TRADES), 2);
+
+            assertHasAll(history);
+        }
+    }
+
     private void bust(Trade trade) {
         all.remove(trade);
         var reversal = new Change.Reversal(Bust.of(trade, 1, 1), true, Change.Part.PAYMENT);
