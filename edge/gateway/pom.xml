@@ -7,5 +7,6 @@
   <dependencies>
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-config</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-testkit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>
