@@ -181,13 +181,16 @@ final class MarketHistory implements AutoCloseable {
         Map<Slot, Candle> rest = new HashMap<>();
         var newest = new TreeMap<Long, Trade>();
         Map<Long, Candle> doubted = inTransaction(() -> read(minute, minute.startMs + 1));
-        doubted.putAll(inTransaction(() -> minutesToRefillFrom(minute.listing, trade.id())));
+        Map<Long, Candle> refills = inTransaction(() -> minutesToRefillFrom(minute.listing, trade.id()));
+        doubted.putAll(refills);
         doubted.forEach((startMs, old) -> reread.accept(old, other -> {
             if (minuteOf(other).equals(new Slot(minute.listing, MINUTE_MS, startMs)) && !busted.contains(other.id())) {
                 if (startMs == minute.startMs) {
                     rest.merge(minute, Candle.of(other), Candle::and);
                 }
-                newest.put(other.resultId, copyOf(other));
+                if (refills.containsKey(startMs)) {
+                    newest.put(other.resultId, copyOf(other));
+                }
                 if (newest.size() > MOST_TRADES) {
                     newest.pollFirstEntry();
                 }
