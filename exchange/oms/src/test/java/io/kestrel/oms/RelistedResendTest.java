@@ -8,6 +8,7 @@ import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Spelling;
 import io.kestrel.protocol.Submission;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Test;
 /** Resends as a gateway makes them from unchanged text, after a change of tick has given the symbol to another instrument. */
 class RelistedResendTest {
     private static final Instrument SUCCESSOR = new Instrument(5, "I1", "0.02", "1", 1, 1, 0);
+    private static final String LONG_ID = "x".repeat(64);
+    private static final String LONG_AMOUNT = "1".repeat(30) + "." + "1".repeat(18);
 
     private final Exchange exchange = new Exchange(1, 1, 1);
     private final TestOms oms = exchange.groupOf(1);
@@ -46,6 +49,40 @@ class RelistedResendTest {
         List<Outcome> answers = answers();
         assertThat(answers).endsWith(Outcome.ACCEPTED);
         assertThat(answers).doesNotContain(Outcome.OTHER_CONTENT);
+    }
+
+    @Test
+    void aRefusalWithALongTextIsRecognisedAndAnAlteredOneGetsNoneOfItsAnswer() {
+        long number = desk.send(spelled(desk.order(1, true, 0, 0), LONG_AMOUNT, LONG_AMOUNT));
+        delist();
+        oms.apply(new OmsChange.ListInstruments(List.of(SUCCESSOR)));
+        List<Outcome> first = answers();
+
+        resend(number, spelled(desk.order(SUCCESSOR.id(), true, 0, 0), LONG_AMOUNT, LONG_AMOUNT));
+        assertThat(answers()).hasSize(1).isEqualTo(first);
+        resend(number, spelled(desk.order(SUCCESSOR.id(), true, 0, 0), LONG_AMOUNT, "1" + LONG_AMOUNT));
+        assertThat(answers()).containsExactly(Outcome.TOO_OLD);
+    }
+
+    @Test
+    void aLongTextThatCannotBeCountedAgainIsNotCalledOtherContent() {
+        Request order = desk.order(1, true, 100, 1);
+        order.clientOrderId = LONG_ID;
+        long number = desk.send(order);
+        resend(number, spelled(desk.order(1, true, 0, 0), LONG_AMOUNT, LONG_AMOUNT));
+        assertThat(answers()).containsExactlyInAnyOrder(Outcome.ACCEPTED, Outcome.OTHER_CONTENT);
+        delist();
+        oms.apply(new OmsChange.ListInstruments(List.of(SUCCESSOR)));
+
+        resend(number, spelled(desk.order(SUCCESSOR.id(), true, 0, 0), LONG_AMOUNT, LONG_AMOUNT));
+
+        assertThat(answers()).containsExactly(Outcome.TOO_OLD);
+    }
+
+    private static Request spelled(Request request, String price, String quantity) {
+        request.clientOrderId = LONG_ID;
+        Spelling.of("I1", price, quantity, "").addTo(request);
+        return request;
     }
 
     private void delist() {

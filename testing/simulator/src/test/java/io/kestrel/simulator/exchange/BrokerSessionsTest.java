@@ -28,6 +28,7 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -172,6 +173,30 @@ class BrokerSessionsTest {
         assertThat(before.end).isEqualTo(CloseCause.SUPERSEDED);
         assertThat(during.end).isEqualTo(CloseCause.SUPERSEDED);
         assertThat(desk.answers.values()).containsExactly(Outcome.ACCEPTED);
+    }
+
+    @Test
+    void aSessionForOneGroupsAccountGoesOnWithoutTheKeysOtherGroup() {
+        TradingFloor floor = new TradingFloor(2, AMPLE);
+        Desk desk = ready(floor, PATIENT.withAccounts(FIRST_ACCOUNT + 1, FIRST_ACCOUNT + 1));
+        floor.exchange.group("oms-1").hosts().forEach(SimHost::crash);
+        floor.world.runFor(30 * World.SECONDS);
+
+        List<OmsReply> replies = new ArrayList<>();
+        desk.order(FIRST_ACCOUNT + 1, true);
+        desk.session.query(new OmsCall.GetNumbers(FIRST_ACCOUNT + 1, FIRST_ACCOUNT + 1), replies::add);
+        desk.session.query(new OmsCall.GetInstruments(0), replies::add);
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(desk.answers.values()).containsExactly(Outcome.ACCEPTED);
+        assertThat(replies).hasExactlyElementsOfTypes(OmsReply.Numbers.class, OmsReply.Instruments.class);
+
+        Desk another = new Desk(floor, KEY, PATIENT.withAccounts(FIRST_ACCOUNT + 3, FIRST_ACCOUNT + 3), WATCHED);
+        floor.world.runFor(5 * World.SECONDS);
+        KnownBug.expectFailure(
+                "J21",
+                "the logon waits",
+                () -> assertThat(another.session.isReady()).as("the logon waits").isTrue());
     }
 
     @Test

@@ -21,6 +21,7 @@ import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -164,6 +165,31 @@ class SubmitterTest {
     }
 
     @Test
+    void lateRequestsGiveAnAccountNoMoreThanItsShare() {
+        deadlineMs = 1;
+        Trader flood = new Trader(1_000_000, 1 << 20);
+
+        trade(10);
+
+        assertThat(flood.applied).isBetween(100_000L, 50_000 + 10 * 11_000L);
+    }
+
+    /** Reports are trimmed by size, and a broker's key has the share of 32 accounts. A request's reports take about 64 bytes. */
+    @Test
+    void aBrokerNeedsMinutesToPushOthersReportsOut() {
+        Trader broker = new Trader(1_000_000, AccountShare.ofBroker(requireNonNull(gateway), RETENTION_BYTES, 32));
+
+        trade(1);
+
+        KnownBug.expectFailure(
+                "D4",
+                "seconds of reports",
+                () -> assertThat(RETENTION_BYTES / (64 * broker.applied))
+                        .as("seconds of reports")
+                        .isGreaterThan(450));
+    }
+
+    @Test
     void aBatchsWaitForALeaderIsNotAddedToTheLogsTime() {
         SimHost leader = world.hosts().get(0);
         LogClock clock = requireNonNull(submitter).clock;
@@ -252,13 +278,16 @@ class SubmitterTest {
         }
 
         Trader(double rate, long retentionBytes) {
+            this(rate, new AccountShare(requireNonNull(gateway), retentionBytes));
+        }
+
+        Trader(double rate, AccountShare share) {
             this.rate = rate;
             traders.add(this);
             request.account = traders.size();
             request.instrument = 1;
             request.price = 10_000;
             request.quantity = 1;
-            AccountShare share = new AccountShare(requireNonNull(gateway), retentionBytes);
             lane = requireNonNull(submitter).lane(request.account, this, share, () -> applied);
         }
 
