@@ -24,6 +24,11 @@ public final class Allowance {
         return waitNs(nowNs) > 0;
     }
 
+    /** What could be spent now without a debt. */
+    public long savedNs(long nowNs) {
+        return Math.max(0, Math.min(nowNs - paidUntilNs, burstNs));
+    }
+
     /** How long it is until the debt is paid. */
     public long waitNs(long nowNs) {
         return Math.max(0, paidUntilNs - nowNs);

@@ -106,6 +106,10 @@ public final class AccountShare {
         return !requests.isSpent(secondAgoNs) && !waste.isSpent(secondAgoNs);
     }
 
+    long savedRequests() {
+        return requests.savedNs(platform.nanoTime()) / requestNs;
+    }
+
     boolean isWasteful() {
         return waste.isSpent(platform.nanoTime());
     }

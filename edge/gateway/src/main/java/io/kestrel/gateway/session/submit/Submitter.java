@@ -46,6 +46,12 @@ public final class Submitter implements GroupLink.Listener {
     /** A stale request takes this part of its size from a round. */
     private static final int STALE_PARTS = 64;
 
+    /**
+     * That holds for so many bytes for each request that the account has saved up, since its share forgives a large debt. It is under a third
+     * of the shortest such request, because two earlier rounds may be uncounted.
+     */
+    private static final int CHEAP_BYTES_PER_REQUEST = 4;
+
     private static final int LATE_TURN_BYTES = 64 * TURN_BYTES;
 
     private static final int PAUSE_BYTES = 4 << 10;
@@ -245,6 +251,9 @@ public final class Submitter implements GroupLink.Listener {
         private long session;
         private int roundLeftBytes;
 
+        /** How many more bytes of this round may count as stale. */
+        private long cheapLeftBytes;
+
         /** How much had ever been submitted, by all, when this round started. */
         private long roundStart;
 
@@ -351,6 +360,7 @@ public final class Submitter implements GroupLink.Listener {
                 boolean roomy = unconfirmed.bytes() < WINDOW_BYTES / 4;
                 roundLeftBytes = grownBytes > ROUND_BYTES && roomy && share.isAmple() ? (int) grownBytes : ROUND_BYTES;
                 roundStart = everSubmittedBytes();
+                cheapLeftBytes = share.savedRequests() * CHEAP_BYTES_PER_REQUEST;
             }
             return roundLeftBytes > 0;
         }
@@ -371,7 +381,8 @@ public final class Submitter implements GroupLink.Listener {
             int moved;
             int staleBytes;
             do {
-                staleBytes = backlog.staleBytes(TURN_BYTES, clock.timeAt(polledNs), head, prefix);
+                staleBytes = cheapLeftBytes > 0 ? backlog.staleBytes(TURN_BYTES, clock.timeAt(polledNs), head, prefix) : 0;
+                cheapLeftBytes -= staleBytes;
                 moved = backlog.moveTo(batch, TURN_BYTES);
                 count(-moved);
                 roundLeftBytes -= moved - staleBytes + staleBytes / STALE_PARTS;
