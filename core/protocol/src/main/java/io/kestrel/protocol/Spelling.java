@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -18,6 +19,9 @@ public record Spelling(String symbol, String price, String quantity, String stop
 
     /** It goes as the memo of an {@link Addendum}, under the key that no note has. */
     private static final char KEY = 0;
+
+    /** No listed symbol starts so. */
+    private static final String DIGEST = "#";
 
     /** Each amount gets one form, and one that is no decimal becomes 0. */
     public static Spelling of(String symbol, String price, String quantity, String stopPrice) {
@@ -45,12 +49,19 @@ public record Spelling(String symbol, String price, String quantity, String stop
         return String.join(" ", symbol, price, quantity, stopPrice);
     }
 
-    /** Does nothing if it does not fit beside the client order ID. */
+    /** Adds its {@link #digest} instead if it does not fit beside the client order ID. */
     public void addTo(Request request) {
-        byte[] memo = (KEY + text()).getBytes(StandardCharsets.ISO_8859_1);
-        if (request.clientOrderId.length() + memo.length <= Addendum.MAX_BYTES) {
-            request.memo = new UnsafeBuffer(memo);
-        }
+        boolean fits = request.clientOrderId.length() + text().length() < Addendum.MAX_BYTES;
+        request.memo = new UnsafeBuffer((KEY + (fits ? this : digest()).text()).getBytes(StandardCharsets.ISO_8859_1));
+    }
+
+    /** A short one that stands for it. That can be compared, but has no amounts to count. */
+    public Spelling digest() {
+        return new Spelling(DIGEST + UUID.nameUUIDFromBytes(text().getBytes(StandardCharsets.UTF_8)), "", "", "");
+    }
+
+    public boolean isDigest() {
+        return symbol.startsWith(DIGEST);
     }
 
     /** Of a memo that is not empty. */

@@ -32,7 +32,16 @@ final class Spellings {
     boolean couldHaveHad(long hash, Incoming request, byte[] batch) {
         return given(request, batch).map(List::of).orElseGet(() -> implied(request)).stream()
                 .anyMatch(spelling -> hashOf(request, spelling) == hash
+                        || (venue.hasRules6() && hashOf(request, spelling.digest()) == hash)
                         || recounted(request, spelling).anyMatch(other -> other == hash));
+    }
+
+    /** Whether it may have been counted for another holder of its symbol, and its text is too long to have come along. */
+    boolean cannotBeRecounted(Incoming request, byte[] batch) {
+        return venue.hasRules6()
+                && given(request, batch).filter(Spelling::isDigest).isPresent()
+                && isListed(request)
+                && namesakes.all(request.instrument).anyMatch(holder -> holder != request.instrument);
     }
 
     private Optional<Spelling> given(Incoming request, byte[] batch) {
