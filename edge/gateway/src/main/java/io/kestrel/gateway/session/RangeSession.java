@@ -43,6 +43,10 @@ public final class RangeSession extends BaseSession {
     private final AccountRange keyRange;
     private final AccountRange range;
     private final List<Leg> legs = new ArrayList<>();
+
+    /** Those with any of its accounts. The others only claim the key's range, so nothing but the logon waits for them. */
+    private final List<Leg> ownLegs = new ArrayList<>();
+
     private final Int2ObjectHashMap<Leg> legByGroup = new Int2ObjectHashMap<>();
     private final List<Runnable> callCancels = new ArrayList<>();
     private boolean loggedOn;
@@ -75,7 +79,7 @@ public final class RangeSession extends BaseSession {
 
     @Override
     public Listings listings() {
-        return legs.get(0).group.listings;
+        return ownLegs.get(0).group.listings;
     }
 
     /** The broker has been sent all of its reports up to here. */
@@ -119,7 +123,7 @@ public final class RangeSession extends BaseSession {
     @Override
     public void onWaste() {
         if (loggedOn) {
-            legs.get(0).lane.onWaste();
+            ownLegs.get(0).lane.onWaste();
         } else {
             onEarlyMessage();
         }
@@ -137,7 +141,7 @@ public final class RangeSession extends BaseSession {
                 && range.contains(get.lastAccount())) {
             askNumbers(0, get, answer);
         } else if (TraderQueries.isForAnyone(query)) {
-            ask(legs.get(0), query, answer);
+            ask(ownLegs.get(0), query, answer);
         } else if (range.contains(TraderQueries.accountOf(query))) {
             ask(legOf(TraderQueries.accountOf(query)), query, answer);
         } else {
@@ -163,7 +167,7 @@ public final class RangeSession extends BaseSession {
         }
         expectFinish();
         stage = Stage.AWAITING_ANSWERS;
-        if (legs.stream().allMatch(Leg::finish)) {
+        if (ownLegs.stream().allMatch(Leg::finish)) {
             whenAll(leg -> leg.hasFinished(listens && loggedOn), this::closeAsFinished);
         } else {
             close(CloseCause.UNAVAILABLE, "this gateway holds too many requests of traders who have left");
@@ -215,13 +219,17 @@ public final class RangeSession extends BaseSession {
             Leg leg = new Leg(
                     this, brokerPort, group, group.submitter.lane(0, this::pauseForLane, share, () -> requests));
             legs.add(leg);
+            if (IntStream.rangeClosed(range.first(), range.last())
+                    .anyMatch(account -> sessions.ranges.groupOf(account) == group.number)) {
+                ownLegs.add(leg);
+            }
             legByGroup.put(group.number, leg);
             if (!group.feed.add(leg)) {
                 close(CloseCause.UNAVAILABLE, "this gateway has its limit of brokers' connections");
             }
         }
         if (logon.hearsMarkets()) {
-            legs.get(0).hearMarkets();
+            ownLegs.get(0).hearMarkets();
         }
     }
 
@@ -278,7 +286,7 @@ public final class RangeSession extends BaseSession {
     }
 
     private void whenAll(Predicate<Leg> condition, Runnable then) {
-        when(() -> legs.stream().allMatch(condition), then);
+        when(() -> ownLegs.stream().allMatch(condition), then);
     }
 
     private void ask(Leg leg, OmsCall.Query query, Consumer<OmsReply> answer) {
@@ -290,8 +298,8 @@ public final class RangeSession extends BaseSession {
 
     /** Asks the legs from this one on. Each has zeros for the others' accounts. */
     private void askNumbers(int leg, OmsCall.GetNumbers query, Consumer<OmsReply> answer) {
-        ask(legs.get(leg), query, reply -> {
-            if (reply instanceof OmsReply.Numbers own && leg + 1 < legs.size()) {
+        ask(ownLegs.get(leg), query, reply -> {
+            if (reply instanceof OmsReply.Numbers own && leg + 1 < ownLegs.size()) {
                 askNumbers(
                         leg + 1,
                         query,
