@@ -38,9 +38,8 @@ class RebuiltAccountTest {
     @Test
     @Timeout(300)
     void theTraderAWatcherAndDropCopiesAgreeWithTheVenue(@TempDir Path folder) throws Exception {
-        // A lone gateway sends no trader away when its host is busy.
         try (var test = new TestCluster(folder.resolve("cluster"));
-                Cluster cluster = test.up("--gateways 1").open();
+                Cluster cluster = upWithOneGateway(test);
                 var trader = OpenVenueTest.logOn(cluster, cluster.tradeKey(1), "");
                 var other = OpenVenueTest.logOn(cluster, cluster.tradeKey(2), "");
                 var copy = DropCopyTest.dropCopy(cluster).awaitLogon()) {
@@ -85,6 +84,12 @@ class RebuiltAccountTest {
                 assertThat(rebuiltFromFix(late, reports.size())).isEqualTo(venue);
             }
         }
+    }
+
+    /** A lone gateway sends no trader away when its host is busy. */
+    private static Cluster upWithOneGateway(TestCluster test) throws Exception {
+        test.ok("up --port " + test.port() + " --instruments 4 --accounts 20 --gateways 1 --feeds 0");
+        return test.open();
     }
 
     private String anyRequest(int request) {
