@@ -4,9 +4,9 @@
 
 **How it showed.** In the simulator, with the first group down, a session for one account of the second got no answers.
 
-**Cause.** A session logs in at every group of its key, to claim the range. It then used them all alike: instruments, notices and general queries came from the first, and numbers from each in turn.
+**Cause.** A session logs in at every group of its key, to claim the range. It then used them all alike: it was closed when any was out of sight, instruments, notices and general queries came from the first, and numbers from each in turn.
 
-**Fix.** After the logon it uses only the groups that hold its own accounts.
+**Fix.** After the logon it uses only the groups that hold its own accounts. The first try only sent its queries elsewhere, and the test still failed, because the session had been closed.
 
 **Test.** `BrokerSessionsTest.aSessionForOneGroupsAccountGoesOnWithoutTheKeysOtherGroup`.
 

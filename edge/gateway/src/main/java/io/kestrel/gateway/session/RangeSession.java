@@ -44,7 +44,7 @@ public final class RangeSession extends BaseSession {
     private final AccountRange range;
     private final List<Leg> legs = new ArrayList<>();
 
-    /** Those with any of its accounts. The others only claim the key's range, so nothing but the logon waits for them. */
+    /** Those with any of its accounts. The others only claim the key's range, and close at the logon's answer. */
     private final List<Leg> ownLegs = new ArrayList<>();
 
     private final Int2ObjectHashMap<Leg> legByGroup = new Int2ObjectHashMap<>();
@@ -91,7 +91,7 @@ public final class RangeSession extends BaseSession {
 
     /** Starts the flow of reports. A port calls it once, when it is ready for them. */
     public void sendReports() {
-        legs.forEach(Leg::sendReports);
+        ownLegs.forEach(Leg::sendReports);
     }
 
     @Override
@@ -235,7 +235,7 @@ public final class RangeSession extends BaseSession {
 
     /** Where the reports of a group are to start, given the place of the login there. */
     BrokerCursor.Mark resumption(BrokerCursor.Mark login) {
-        return logon.resume()
+        return logon.resume() && ownLegs.contains(legByGroup.get(login.group()))
                 ? asked.of(login.group()).orElse(new BrokerCursor.Mark(login.group(), login.epoch(), 0))
                 : login;
     }
@@ -244,6 +244,7 @@ public final class RangeSession extends BaseSession {
         if (legs.stream().allMatch(Leg::isLoggedIn)) {
             whenAll(Leg::knowsLogTime, () -> {
                 loggedOn = true;
+                legs.stream().filter(leg -> !ownLegs.contains(leg)).forEach(Leg::close);
                 brokerPort.onLoggedOn(new TraderMessage.BrokerLoggedOn(range.first(), range.last(), cursor()));
             });
         }
