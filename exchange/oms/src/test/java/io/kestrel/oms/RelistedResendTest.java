@@ -10,6 +10,7 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Spelling;
 import io.kestrel.protocol.Submission;
+import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +78,25 @@ class RelistedResendTest {
         resend(number, spelled(desk.order(SUCCESSOR.id(), true, 0, 0), LONG_AMOUNT, LONG_AMOUNT));
 
         assertThat(answers()).containsExactly(Outcome.TOO_OLD);
+    }
+
+    @Test
+    void aLongTextThatWasRefusedIsRecognisedOnceItsSymbolIsListed() {
+        String symbol = "S".repeat(32);
+        String step = "1." + "1".repeat(18);
+        long count = 111_111_111_111_111_111L;
+        String amount = new BigDecimal(step).multiply(BigDecimal.valueOf(count)).toPlainString();
+        Request unlisted = desk.order(0, true, 0, 0);
+        unlisted.clientOrderId = LONG_ID;
+        Spelling.of(symbol, amount, amount, "").addTo(unlisted);
+        long number = desk.send(unlisted);
+        oms.apply(new OmsChange.ListInstruments(List.of(new Instrument(6, symbol, step, step, 1, 60, 61))));
+        Request listed = desk.order(6, true, count, count);
+        listed.clientOrderId = LONG_ID;
+
+        resend(number, listed);
+
+        assertThat(answers()).containsExactly(Outcome.UNKNOWN_INSTRUMENT, Outcome.UNKNOWN_INSTRUMENT);
     }
 
     private static Request spelled(Request request, String price, String quantity) {
