@@ -217,11 +217,13 @@ final class MarketHistory implements AutoCloseable {
         if (stored.stream().noneMatch(trade -> trade.id().equals(going))) {
             return minutes;
         }
-        // Clocks can step back, so the minutes are told by their IDs: the last that ends before those stored, and any across their start.
+        // Clocks can step back, so the minutes are told by their IDs: the last that ends before those stored, and any
+        // across their start.
         String query = "WITH older AS (SELECT start_ms, last_id FROM candles"
                 + " WHERE instrument = ?1 AND length_ms = ?2 AND first_id < ?3) SELECT start_ms FROM older"
                 + " WHERE last_id >= (SELECT coalesce(max(last_id), 0) FROM older WHERE last_id < ?3)";
-        try (ResultSet row = bound(query, listing, MINUTE_MS, stored.get(0).resultId).executeQuery()) {
+        try (ResultSet row =
+                bound(query, listing, MINUTE_MS, stored.get(0).resultId).executeQuery()) {
             while (row.next()) {
                 minutes.putAll(read(new Slot(listing, MINUTE_MS, row.getLong(1)), row.getLong(1) + 1));
             }

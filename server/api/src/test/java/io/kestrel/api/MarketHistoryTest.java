@@ -222,8 +222,9 @@ class MarketHistoryTest {
     }
 
     private static void append(List<Block> blocks, Writer message) {
-        Position after =
-                blocks.isEmpty() ? Position.START : blocks.get(blocks.size() - 1).last();
+        Position after = blocks.isEmpty()
+                ? Position.START
+                : blocks.get(blocks.size() - 1).last();
         blocks.add(Block.of(after, 1, message.view()));
     }
 

@@ -33,7 +33,8 @@ class ProvedRecordTest {
 
     @Test
     void noPageIsTheLastWhileTheLedgersThatAnswerAreBehind() {
-        var record = new ProvedRecord(List.of(ledger(() -> 0), ledger(ProvedRecordTest::away)), stream -> 3, Duration.ZERO);
+        var record =
+                new ProvedRecord(List.of(ledger(() -> 0), ledger(ProvedRecordTest::away)), stream -> 3, Duration.ZERO);
 
         record.await(STREAM);
 

@@ -46,7 +46,8 @@ class RebuiltAccountTest {
             test.ok("add-instrument --instrument 11 --symbol A-B --base " + BASE + " --quote 100 --tick 1 --lot 1");
             for (int account = 1; account <= 2; account++) {
                 for (int asset : List.of(100, BASE)) {
-                    test.ok("deposit --account %d --asset %d --amount %d --id %1$d-%2$d".formatted(account, asset, FUNDS));
+                    test.ok("deposit --account %d --asset %d --amount %d --id %1$d-%2$d"
+                            .formatted(account, asset, FUNDS));
                 }
             }
             List<JsonNode> reports = new ArrayList<>();
@@ -96,11 +97,14 @@ class RebuiltAccountTest {
         String side = "'side':'" + (random.nextBoolean() ? "buy" : "sell") + "',";
         String lots = "'quantity':'" + random.nextInt(1, 9) + "'";
         String limit = "'price':'" + anyPrice() + "'," + lots;
-        String change = "{'request':" + request + ",'symbol':'A-B','target':" + Math.max(1, request - random.nextInt(1, 6));
+        String change =
+                "{'request':" + request + ",'symbol':'A-B','target':" + Math.max(1, request - random.nextInt(1, 6));
         return switch (random.nextInt(14)) {
             case 0 -> order(request) + side + "'market':true," + lots + "}";
             case 1 -> order(request) + side + limit + ",'stop_price':'" + anyPrice() + "'}";
-            case 2 -> order(request) + side + limit + ",'tif':'" + List.of("ioc", "fok", "post").get(random.nextInt(3)) + "'}";
+            case 2 ->
+                order(request) + side + limit + ",'tif':'"
+                        + List.of("ioc", "fok", "post").get(random.nextInt(3)) + "'}";
             case 3 -> order(request) + side + limit + ",'self_trade':'cancel_both'}";
             case 4 -> change + ",'type':'cancel'}";
             case 5 -> change + ",'type':'reduce','quantity':'1'}";
@@ -127,7 +131,8 @@ class RebuiltAccountTest {
     }
 
     private static boolean is(JsonNode report, String type, int request) {
-        return report.path("type").asText().equals(type) && report.path("request").asInt() == request;
+        return report.path("type").asText().equals(type)
+                && report.path("request").asInt() == request;
     }
 
     private static Account held(TestCluster test) {
@@ -149,7 +154,9 @@ class RebuiltAccountTest {
             account.setOpen(report.path("request").asLong(), report.path("open").asLong());
             if (report.path("type").asText().equals("fill")) {
                 long lots = report.path("quantity").asLong();
-                account.buy(report.path("symbol").asText(), report.path("side").asText().equals("buy") ? lots : -lots);
+                account.buy(
+                        report.path("symbol").asText(),
+                        report.path("side").asText().equals("buy") ? lots : -lots);
             }
         }
         return account;
@@ -160,7 +167,8 @@ class RebuiltAccountTest {
         Message report;
         do {
             report = copy.expect("35=8");
-            account.setOpen(Long.parseLong(field(report, 37).substring("1-".length())), Long.parseLong(field(report, 151)));
+            account.setOpen(
+                    Long.parseLong(field(report, 37).substring("1-".length())), Long.parseLong(field(report, 151)));
             if (field(report, 150).equals("F")) {
                 long lots = Long.parseLong(field(report, 32));
                 account.buy(field(report, 55), field(report, 54).equals("1") ? lots : -lots);

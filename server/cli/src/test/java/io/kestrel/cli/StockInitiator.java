@@ -56,7 +56,7 @@ final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
                 "ReconnectInterval=1",
                 "LogonTag=554=" + Keys.format(key),
                 "LogonTag1=8014=0"));
-        for (int i = 0; i < 2; i++) {
+        for (int i = 0; i < Math.min(2, cluster.config().gatewayAddresses().size()); i++) {
             NodeConfig gateway = cluster.config().node("gateway-" + (i + 1));
             lines.add("SocketConnectHost" + (i == 0 ? "" : i) + "="
                     + gateway.address().host());

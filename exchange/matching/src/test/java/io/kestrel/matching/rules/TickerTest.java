@@ -128,11 +128,15 @@ class TickerTest {
         watch(1, 1000);
         venue.trade(bid(++requests));
         watch(1, 1000);
-        assertThat(messages()).map(change -> change.kind).containsExactly(BookChange.Kind.WATCHED, BookChange.Kind.ADDED);
+        assertThat(messages())
+                .map(change -> change.kind)
+                .containsExactly(BookChange.Kind.WATCHED, BookChange.Kind.ADDED);
 
         secondsUntilLapse(1000);
         watch(1, 400_000);
-        assertThat(messages()).map(change -> change.kind + " " + change.instrument).containsExactly("WATCHED 1");
+        assertThat(messages())
+                .map(change -> change.kind + " " + change.instrument)
+                .containsExactly("WATCHED 1");
     }
 
     @Example

@@ -126,7 +126,10 @@ final class RequestNumbers {
         } else if (!ResendWindows.holds(accountAddress, request.number)) {
             misnumbered(request, batch, Outcome.TOO_OLD);
         } else if (!hasSameContent(accountAddress, request, batch)) {
-            misnumbered(request, batch, spellings.cannotBeRecounted(request, batch) ? Outcome.TOO_OLD : Outcome.OTHER_CONTENT);
+            misnumbered(
+                    request,
+                    batch,
+                    spellings.cannotBeRecounted(request, batch) ? Outcome.TOO_OLD : Outcome.OTHER_CONTENT);
         } else if (windows.answer(accountAddress, request.number) != ResendWindows.PENDING) {
             reporter.resent(accountAddress, request.number, windows.answer(accountAddress, request.number));
         }

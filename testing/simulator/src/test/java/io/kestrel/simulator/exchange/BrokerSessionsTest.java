@@ -196,7 +196,9 @@ class BrokerSessionsTest {
         KnownBug.expectFailure(
                 "J21",
                 "the logon waits",
-                () -> assertThat(another.session.isReady()).as("the logon waits").isTrue());
+                () -> assertThat(another.session.isReady())
+                        .as("the logon waits")
+                        .isTrue());
     }
 
     @Test

@@ -381,7 +381,8 @@ public final class Submitter implements GroupLink.Listener {
             int moved;
             int staleBytes;
             do {
-                staleBytes = cheapLeftBytes > 0 ? backlog.staleBytes(TURN_BYTES, clock.timeAt(polledNs), head, prefix) : 0;
+                staleBytes =
+                        cheapLeftBytes > 0 ? backlog.staleBytes(TURN_BYTES, clock.timeAt(polledNs), head, prefix) : 0;
                 cheapLeftBytes -= staleBytes;
                 moved = backlog.moveTo(batch, TURN_BYTES);
                 count(-moved);
