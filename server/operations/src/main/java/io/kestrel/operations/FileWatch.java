@@ -1,5 +1,7 @@
 package io.kestrel.operations;
 
+import io.kestrel.protocol.Member;
+import io.kestrel.config.NodeConfig;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterFile;
 import io.kestrel.config.ConfigException;
@@ -13,7 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
-/** Tells a running process of groups, ledgers and members that are new in the cluster's file. Other edits wait for its restart. */
+/** Tells a running process of nodes that are added to the cluster's file, moved or removed. Other edits wait for its restart. */
 public final class FileWatch {
     private static final long EVERY_NS = 500_000_000;
 
@@ -66,11 +68,8 @@ public final class FileWatch {
         }
     }
 
-    private boolean hasMovedLedger(ClusterConfig edited) {
-        return Ledgers.all(edited).stream()
-                .anyMatch(ledger -> Ledgers.all(config).stream()
-                        .anyMatch(known -> known.name().equals(ledger.name())
-                                && !known.address().equals(ledger.address())));
+    private static List<Member> membersOf(ClusterConfig config) {
+        return config.nodes().stream().map(NodeConfig::member).toList();
     }
 
     private void adopt(ClusterConfig edited) {
@@ -98,11 +97,8 @@ public final class FileWatch {
         if (!added.isEmpty()) {
             log.accept("the cluster has grown by " + String.join(", ", added));
         }
-        // A link that is first opened later must start from members that are still there.
-        if (!added.isEmpty()
-                || hasMovedLedger(edited)
-                || config.replicatedGroups().stream()
-                        .anyMatch(group -> !edited.members(group).equals(config.members(group)))) {
+        // A link that is first opened later must start from members that are still there, and a majority counts only those.
+        if (!membersOf(edited).equals(membersOf(config))) {
             config = edited;
             listeners.forEach(listener -> listener.accept(edited));
         }

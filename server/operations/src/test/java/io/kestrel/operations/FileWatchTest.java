@@ -1,5 +1,9 @@
 package io.kestrel.operations;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Collectors;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.ClusterConfig;
@@ -41,6 +45,17 @@ class FileWatchTest {
         ClusterConfig config = ClusterFile.parse(text, Cluster.fileIn(dir));
 
         edit(text.replace(config.node("ledger-2").address().toString(), "127.0.0.2:9"));
+
+        assertThat(heard).singleElement().isEqualTo(ClusterFile.read(Cluster.fileIn(dir)));
+    }
+
+    /** The replicas count a majority of the ledgers, and await every reader before they start new rules. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ledger-3", "gateway-1"})
+    void aRemovedNodeIsPassedOn(String name) throws IOException {
+        edit(Arrays.stream(text.split("(?m)(?=^\\[)", -1))
+                .filter(table -> !table.contains('"' + name + '"'))
+                .collect(Collectors.joining()));
 
         assertThat(heard).singleElement().isEqualTo(ClusterFile.read(Cluster.fileIn(dir)));
     }
