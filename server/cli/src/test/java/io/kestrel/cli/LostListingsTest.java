@@ -41,14 +41,13 @@ class LostListingsTest {
             local.ok("change-tick --instrument 1 --tick 10");
             local.ok("add-instrument --instrument 6 --symbol NEW --base 1 --quote 0");
             trade(local, 5, 5_000, 3);
-            try (Cluster cluster = local.open();
-                    Trader seller = trader(cluster, 1)) {
-                assertThat(seller.sell(5, 6_000, 9, TimeInForce.GTC).get().isAccepted())
-                        .isTrue();
-            }
+            offer(local, 5);
             trade(local, 6, 11, 2);
             String then = " --at " + Instant.now().truncatedTo(ChronoUnit.MILLIS);
             assertThat(local.ok("book I1" + then)).containsExactly("side,price,quantity", "sell,60000,9");
+            // After a lossy restore, only a time with a later recorded row has a book.
+            offer(local, 6);
+            local.ok("book NEW --at " + Instant.now().truncatedTo(ChronoUnit.MILLIS));
             awaitItems("closed-orders", "orders", 3);
             awaitItems("trades?symbol=NEW", "trades", 1);
 
@@ -71,6 +70,14 @@ class LostListingsTest {
             assertThat(get("candles?symbol=I2&interval=1d").findValuesAsText("high"))
                     .isSubsetOf(List.of("7", "14"))
                     .isNotEmpty();
+        }
+    }
+
+    private static void offer(TestCluster local, int instrument) throws Exception {
+        try (Cluster cluster = local.open();
+                Trader seller = trader(cluster, 1)) {
+            assertThat(seller.sell(instrument, 6_000, 9, TimeInForce.GTC).get().isAccepted())
+                    .isTrue();
         }
     }
 

@@ -242,6 +242,11 @@ class TextFuzzTest {
                 new JsonTrader(client, "ws://127.0.0.1:" + gateway.ports().webSocket())) {
             json.send("{" + logon.replace("#", "" + ++unique).replace('|', ',') + "}");
             JsonNode heard = json.expect("{}");
+            if (heard.path("detail").asText().startsWith("another client logged on while this logon waited")) {
+                // The logon of the connection before, which was closed unanswered, came in between.
+                exchange(logon, message);
+                return;
+            }
             if (!heard.has("cause")) {
                 if (!message.isEmpty()) {
                     String next = "" + (heard.path("last_request").asLong() + 1);
