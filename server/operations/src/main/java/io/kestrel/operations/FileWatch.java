@@ -1,11 +1,11 @@
 package io.kestrel.operations;
 
-import io.kestrel.protocol.Member;
-import io.kestrel.config.NodeConfig;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterFile;
 import io.kestrel.config.ConfigException;
+import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Ledgers;
+import io.kestrel.protocol.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,7 +97,8 @@ public final class FileWatch {
         if (!added.isEmpty()) {
             log.accept("the cluster has grown by " + String.join(", ", added));
         }
-        // A link that is first opened later must start from members that are still there, and a majority counts only those.
+        // A link that is first opened later must start from members that are still there, and a majority counts only
+        // those.
         if (!membersOf(edited).equals(membersOf(config))) {
             config = edited;
             listeners.forEach(listener -> listener.accept(edited));

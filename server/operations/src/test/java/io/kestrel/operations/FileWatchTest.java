@@ -1,9 +1,5 @@
 package io.kestrel.operations;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Collectors;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.ClusterConfig;
@@ -12,10 +8,14 @@ import io.kestrel.operations.process.HostResources;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileWatchTest {
     @TempDir
