@@ -2,15 +2,16 @@ package io.kestrel.ledger.statement;
 
 import io.kestrel.protocol.AccountRange;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Accounts, at a bit each. */
 final class AccountSet {
     private final BitSet traders;
-    private final IntHashSet houses = new IntHashSet();
+    private final Set<Integer> houses = new HashSet<>();
 
     record Stored(DirectBuffer traders, List<Integer> houses) {}
 

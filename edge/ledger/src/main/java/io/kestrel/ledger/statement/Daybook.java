@@ -3,6 +3,7 @@ package io.kestrel.ledger.statement;
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Tag;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -13,6 +14,9 @@ import org.agrona.DirectBuffer;
  */
 @FunctionalInterface
 public interface Daybook {
+    /** A daybook of another revision is not read, and its ledger writes it again. Those of 0.5.0, which have 0, may repeat fills. */
+    int REVISION = 1;
+
     /** Throws a {@link KestrelException} if it cannot answer. The call blocks. */
     DirectBuffer ask(int omsGroup, Question question);
 
@@ -57,7 +61,8 @@ public interface Daybook {
             Position trade,
             List<Volume.Summary> entrances,
             List<Absence> absences,
-            DirectBuffer outline) {
+            DirectBuffer outline,
+            @Since(6) int revision) {
         static final Codec<Catalogue> CODEC = Codec.of(Catalogue.class);
     }
 

@@ -200,7 +200,8 @@ public final class DaybookVolumes {
                 trade,
                 entrances,
                 now.absences,
-                now.outline.encode());
+                now.outline.encode(),
+                Daybook.REVISION);
     }
 
     private Daybook.Start start(Daybook.FindStart find) throws Volumes.Damage {

@@ -6,12 +6,16 @@ import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Streams;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.LongArrayList;
 
-/** A first reading of one group's changes, for what a {@link Replay} must know ahead. It also fixes where that ends. */
+/**
+ * A first reading of one group's changes, for what a {@link Replay} must know ahead. It also fixes where that ends.
+ *
+ * <p>Several threads may read it at once. So no part of it may be one of Agrona's collections, whose readers share an iterator.
+ */
 final class Outline {
     /** How far ahead of a closing, or of the reader's clock, a time may be and still be right. */
     static final long SKEW_MS = 600_000;
@@ -20,7 +24,7 @@ final class Outline {
     final List<Period> periods = new ArrayList<>();
 
     /** The time of each {@link Change.Closed}, in the stream's order. */
-    final LongArrayList closingsMs = new LongArrayList();
+    final List<Long> closingsMs = new ArrayList<>();
 
     long lastChangeId;
     long lastTradeId;
@@ -28,7 +32,7 @@ final class Outline {
     /** The highest that any change names. */
     private long namedTradeId;
 
-    private Long2LongHashMap settled = new Long2LongHashMap(0);
+    private Map<Long, Long> settled = new HashMap<>();
 
     private record Stored(
             long lastChangeId,
@@ -86,7 +90,10 @@ final class Outline {
         Period last = periods.isEmpty() ? null : periods.get(periods.size() - 1);
         return last != null
                 && tradeId >= namedTradeId
-                && (resultId <= Math.max(settled.get(matchingGroup), last.included.get(matchingGroup))
+                && (resultId
+                                <= Math.max(
+                                        settled.getOrDefault((long) matchingGroup, 0L),
+                                        last.includedThrough(matchingGroup))
                         || Generations.of(resultId) < last.generation);
     }
 
@@ -109,7 +116,7 @@ final class Outline {
 
     /** The latest time that counts as right after so many closings: two clocks agreed on the next one. */
     long latestRightMs(int closings) {
-        return closings < closingsMs.size() ? closingsMs.getLong(closings) + SKEW_MS : Long.MAX_VALUE;
+        return closings < closingsMs.size() ? closingsMs.get(closings) + SKEW_MS : Long.MAX_VALUE;
     }
 
     private void note(long id, Change change) {
@@ -120,7 +127,7 @@ final class Outline {
             boolean again = started.cause() == Change.Cause.START && !periods.isEmpty();
             periods.add(
                     new Period(group, id, change, again ? Change.Cause.RESTORE : started.cause(), periods.isEmpty()));
-            settled = new Long2LongHashMap(0);
+            settled = new HashMap<>();
         } else if (!periods.isEmpty()) {
             note(periods.get(periods.size() - 1), change.event());
         }
@@ -129,7 +136,7 @@ final class Outline {
 
     private static void note(Period period, Change.Event event) {
         if (event instanceof Change.SettledThrough through && through.resultId() != 0) {
-            period.included.put(through.matchingGroup(), through.resultId());
+            period.included.put((long) through.matchingGroup(), through.resultId());
         } else if (event instanceof Change.Listed listed) {
             period.listings.putIfAbsent(listed.instrument().id(), listed);
         } else if (event instanceof Change.OpeningBalance balance) {
@@ -143,11 +150,11 @@ final class Outline {
 
     private void note(Change.Mark mark, long timeMs) {
         if (mark instanceof Change.Closed) {
-            closingsMs.addLong(timeMs);
+            closingsMs.add(timeMs);
         } else if (mark instanceof Change.Settled through && through.resultId() != 0) {
-            settled.put(through.matchingGroup(), through.resultId());
+            settled.put((long) through.matchingGroup(), through.resultId());
         } else if (mark instanceof Change.MarksBegin && !periods.isEmpty()) {
-            periods.get(periods.size() - 1).unmarked = new Long2LongHashMap(settled);
+            periods.get(periods.size() - 1).unmarked = new HashMap<>(settled);
         }
     }
 }

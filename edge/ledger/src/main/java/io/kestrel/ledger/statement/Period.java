@@ -4,9 +4,9 @@ import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Trade;
+import java.util.HashMap;
 import java.util.List;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What an {@link Outline} knows of one order-management group's history from an opening to the next. */
@@ -23,14 +23,14 @@ final class Period {
     final AccountSet accounts;
 
     /** Each instrument as it was first listed. */
-    final Int2ObjectHashMap<Change.Listed> listings = new Int2ObjectHashMap<>();
+    final Map<Integer, Change.Listed> listings = new HashMap<>();
 
     /** By matching group, the last result that the opening includes. */
-    final Long2LongHashMap included = new Long2LongHashMap(0);
+    final Map<Long, Long> included = new HashMap<>();
 
     /** By matching group, the last result that was applied before marks began. Null if they have not. */
     @Nullable
-    Long2LongHashMap unmarked;
+    Map<Long, Long> unmarked;
 
     /** Whether its opening has been read to the end. */
     boolean opened;
@@ -88,17 +88,19 @@ final class Period {
                 unmarked == null ? List.of() : Place.listOf(unmarked));
     }
 
+    long includedThrough(long matchingGroup) {
+        return included.getOrDefault(matchingGroup, 0L);
+    }
+
     /** Whether, with several groups, it may have a maker's fill that no mark places. */
     boolean mayHaveUnmarkedFills() {
         return unmarked == null
-                || unmarked.entrySet().stream()
-                        .anyMatch(last ->
-                                last.getValue() > included.get(last.getKey().longValue()));
+                || unmarked.entrySet().stream().anyMatch(last -> last.getValue() > includedThrough(last.getKey()));
     }
 
     /** A restore's opening says nothing of a matching group that only an earlier generation had. */
     boolean follows(Trade trade) {
-        return trade.resultId <= included.get(trade.matchingGroup)
+        return trade.resultId <= includedThrough(trade.matchingGroup)
                 || (kind == Movement.Kind.RESTORE && trade.generation < generation);
     }
 

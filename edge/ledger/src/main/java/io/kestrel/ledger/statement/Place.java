@@ -1,8 +1,9 @@
 package io.kestrel.ledger.statement;
 
 import io.kestrel.protocol.Change.SettledThrough;
+import java.util.HashMap;
 import java.util.List;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.Map;
 
 /**
  * How far a {@link Replay} has come.
@@ -32,15 +33,15 @@ record Place(
                 .sum();
     }
 
-    static List<SettledThrough> listOf(Long2LongHashMap results) {
+    static List<SettledThrough> listOf(Map<Long, Long> results) {
         return results.entrySet().stream()
                 .map(result -> new SettledThrough(result.getKey().intValue(), result.getValue()))
                 .toList();
     }
 
-    static Long2LongHashMap mapOf(List<SettledThrough> results) {
-        var map = new Long2LongHashMap(0);
-        results.forEach(result -> map.put(result.matchingGroup(), result.resultId()));
+    static Map<Long, Long> mapOf(List<SettledThrough> results) {
+        var map = new HashMap<Long, Long>();
+        results.forEach(result -> map.put((long) result.matchingGroup(), result.resultId()));
         return map;
     }
 }

@@ -10,6 +10,7 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -381,7 +382,7 @@ final class Replay {
         if (opened.period.kind == Movement.Kind.FORCED_ADMISSION) {
             goBackTo(opened.period);
         }
-        opened.period.included.forEachLong(this::pass);
+        opened.period.included.forEach(this::pass);
         visitor.onOpening(opened.period, differences, lackBeforeOpening);
     }
 
@@ -438,10 +439,10 @@ final class Replay {
     }
 
     private boolean isUnmarked(Trade fill) {
-        Long2LongHashMap unmarked = accounts == null ? null : accounts.period.unmarked;
+        Map<Long, Long> unmarked = accounts == null ? null : accounts.period.unmarked;
         Period next = nextPeriod();
         return unmarked != null
-                ? fill.resultId <= unmarked.get(fill.matchingGroup)
+                ? fill.resultId <= unmarked.getOrDefault((long) fill.matchingGroup, 0L)
                 : next == null || next.follows(fill);
     }
 

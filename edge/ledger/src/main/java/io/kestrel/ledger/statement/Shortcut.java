@@ -33,10 +33,11 @@ record Shortcut(Daybook daybook, int group, Catalogue catalogue) {
         }
     }
 
-    /** Empty unless the daybook was made from this very record. */
+    /** Empty unless the daybook is of this revision, and was made from this very record. */
     static Optional<Shortcut> open(Daybook daybook, int group, int omsGroups, RecordSource record) {
         Catalogue catalogue = Catalogue.CODEC.decode(daybook.ask(group, new Daybook.GetCatalogue(Long.MAX_VALUE)));
-        return catalogue.omsGroups() == omsGroups
+        return catalogue.revision() == Daybook.REVISION
+                        && catalogue.omsGroups() == omsGroups
                         && has(record, Streams.changes(group), catalogue.change())
                         && has(record, Streams.trades(group), catalogue.trade())
                 ? Optional.of(new Shortcut(daybook, group, catalogue))

@@ -5,6 +5,7 @@ import io.kestrel.ledger.files.Sealer;
 import io.kestrel.ledger.files.SortedSection;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Writer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,7 +43,13 @@ final class Volume implements Events, AutoCloseable {
     }
 
     private record Contents(
-            Place start, Summary summary, SortedSection index, SortedSection movements, long notes, int notesBytes) {
+            Place start,
+            Summary summary,
+            SortedSection index,
+            SortedSection movements,
+            long notes,
+            int notesBytes,
+            @Since(6) int revision) {
         static final Codec<Contents> CODEC = Codec.of(Contents.class);
     }
 
@@ -67,8 +74,8 @@ final class Volume implements Events, AutoCloseable {
             SortedSection moved = movements.write(new SortedSection.Builder(file));
             long notesAt = file.position();
             file.write(Notes.CODEC.encode(notes));
-            file.seal(Contents.CODEC.encode(
-                    new Contents(start, summary, index, moved, notesAt, (int) (file.position() - notesAt))));
+            file.seal(Contents.CODEC.encode(new Contents(
+                    start, summary, index, moved, notesAt, (int) (file.position() - notesAt), Daybook.REVISION)));
         }
     }
 
@@ -88,6 +95,11 @@ final class Volume implements Events, AutoCloseable {
     /** The end of the volume before it. */
     Place start() {
         return contents.start;
+    }
+
+    /** See {@link Daybook#REVISION}. */
+    int revision() {
+        return contents.revision;
     }
 
     Summary summary() {

@@ -78,7 +78,7 @@ final class Volumes {
         this.all = all;
     }
 
-    /** As far as they can be read, and follow each other. New ones go to the first of the folders. */
+    /** As far as they can be read, are of this revision, and follow each other. New ones go to the first of the folders. */
     static Volumes in(List<Path> folders, int group) throws IOException {
         Map<Integer, List<Path>> found =
                 files(folders, group).stream().collect(Collectors.groupingBy(Volumes::numberOf));
@@ -90,7 +90,7 @@ final class Volumes {
                     path != null;
                     path = ofKind(VOLUME, found.get(all.size() + 1))) {
                 try (Volume volume = new Volume(path)) {
-                    if (!volume.start().equals(volumes.end())) {
+                    if (volume.revision() != Daybook.REVISION || !volume.start().equals(volumes.end())) {
                         break;
                     }
                     Table table = tableAfter(volume.summary(), found.get(all.size() + 1));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.database.Histories;
+import io.kestrel.ledger.files.SealedFile;
+import io.kestrel.ledger.files.Sealer;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
@@ -165,6 +167,70 @@ class DaybookTest {
         keepUp();
         assertSame(1, ZoneOffset.UTC, ACCOUNT);
         assertThat(messagesRead).isEqualTo(2);
+    }
+
+    @Test
+    void readersDoNotDisturbWhatTheBookkeeperKnows() throws IOException {
+        for (int id = 2; id <= 2_000; id++) {
+            change(new Change.Listed(new Instrument(id, "I" + id, "1", "1", 1, 1, 0), Terms.PLAIN));
+        }
+        tradeFor(1);
+        var outline = new Outline(1);
+        outline.extend(posted, trades.size(), Long.MAX_VALUE);
+        DirectBuffer whole = outline.encode();
+        var shelf = new DaybookVolumes(List.of(folder), 1);
+        shelf.startEdition(1, Volumes.in(List.of(folder), 1), outline, List.of());
+
+        // A reader's turn may come at any point of the bookkeeper's.
+        List<Change.Listed> seen = new ArrayList<>();
+        for (Change.Listed listed : outline.periods.get(0).listings.values()) {
+            seen.add(listed);
+            if (seen.size() == 1_000) {
+                DirectBuffer answer = shelf.answer(new Daybook.GetCatalogue(Long.MAX_VALUE));
+                assertThat(Daybook.Catalogue.CODEC.decode(answer).outline()).isEqualByComparingTo(whole);
+            }
+        }
+        assertThat(seen.size()).isEqualTo(2_000);
+    }
+
+    @Test
+    void volumesOfRelease050AreNotReadAndAreWrittenAgain() throws IOException {
+        tradeFor(3);
+        List<Path> volumes =
+                files().filter(path -> path.toString().endsWith("volume")).toList();
+        for (Path volume : volumes) {
+            dropRevision(volume);
+        }
+        assertThatThrownBy(() ->
+                        DaybookVolumes.stored(List.of(folder), 1).answer(new Daybook.GetCatalogue(Long.MAX_VALUE)))
+                .hasMessageContaining("not ready");
+
+        messagesRead = 0;
+        restartKeeper();
+        keepUp();
+        assertThat(messagesRead).isGreaterThan(3L * TRADES_A_DAY);
+        assertSame(1, ZoneOffset.UTC, ACCOUNT);
+        assertThat(messagesRead).isEqualTo(2);
+    }
+
+    @Test
+    void theDaybookOfALedgerThatStillRuns050IsNotUsed() throws IOException {
+        tradeFor(1);
+        assertThat(Shortcut.open(this::ask, 1, 1, posted)).isPresent();
+        assertThat(Shortcut.open((group, question) -> Daybook.Catalogue.CODEC.encode(catalogue(), 5), 1, 1, posted))
+                .isEmpty();
+    }
+
+    /** It is the trailer's last byte. */
+    private static void dropRevision(Path volume) throws IOException {
+        long size = Files.size(volume);
+        int end = (int) (size - (size + 4095) / 4096 * Integer.BYTES) - 2 * Long.BYTES;
+        try (var old = new SealedFile(volume);
+                var rewritten = new Sealer(volume)) {
+            int trailer = (int) old.read(end, Long.BYTES).getLong(0);
+            rewritten.write(old.read(0, trailer));
+            rewritten.seal(old.read(trailer, end - trailer - 1));
+        }
     }
 
     @Test
