@@ -78,7 +78,7 @@ public final class Extras {
     }
 
     public void setTif(int row, int tif) {
-        rows.set(row, TERMS, (long) options(row) << Byte.SIZE | tif);
+        rows.set(row, TERMS, ((long) options(row) << Byte.SIZE) | tif);
     }
 
     public int options(int row) {
