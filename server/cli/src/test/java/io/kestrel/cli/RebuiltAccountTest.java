@@ -37,6 +37,7 @@ class RebuiltAccountTest {
 
     @Test
     @Timeout(300)
+    @SuppressWarnings("try") // The first drop copy leaves before the late one takes its session ID.
     void theTraderAWatcherAndDropCopiesAgreeWithTheVenue(@TempDir Path folder) throws Exception {
         try (var test = new TestCluster(folder.resolve("cluster"));
                 Cluster cluster = upWithOneGateway(test);

@@ -97,7 +97,7 @@ public final class Ticker {
 
     /** Whether it has been watched, and no lapse has been written since. */
     private boolean hasWatch(int book, int instrument) {
-        return book != Pool.NONE && book < watchedUntilMs.length()
+        return (book != Pool.NONE && book < watchedUntilMs.length())
                 ? watchedUntilMs.get(book) != 0
                 : isAwaited(instrument);
     }
