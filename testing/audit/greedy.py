@@ -30,7 +30,7 @@ def query(visitor):
     while time.time() < end:
         while sent - replies < QUERIES_AHEAD:
             sent += 1
-            visitor.send(wire.encode(wire.QUERY, sent) + queries[sent % 2])
+            visitor.send_query(wire.encode(wire.QUERY, sent) + queries[sent % 2])
         frame = visitor.receive(0.01)
         replies += bool(frame) and frame[0] == wire.REPLY
     return {"replies": replies}
@@ -40,7 +40,7 @@ def cancel_orders(visitor):
     """Until a query finds none open."""
     visitor.ask([visitor.number("cancel_all", EVERY)])
     while True:
-        visitor.send(wire.encode(wire.QUERY, 1, OPEN_ORDERS, visitor.account, 0))
+        visitor.send_query(wire.encode(wire.QUERY, 1, OPEN_ORDERS, visitor.account, 0))
         while not (frame := visitor.receive(0.05)) or frame[0] != wire.REPLY:
             pass
         _, _, _, _, _, count, *_ = wire.decode(frame[1:])

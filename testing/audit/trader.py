@@ -87,7 +87,7 @@ class Trader(threading.Thread):
         try:
             successor.log_on(self.client ^ 1, 1, True, 0, 0)
         except Closed as closed:
-            if closed.cause != "unavailable":
+            if not str(closed).startswith("unavailable: another client logged on"):
                 raise
             successor.close()
             time.sleep(LOGON_SPREADS_S)
@@ -142,8 +142,7 @@ class Trader(threading.Thread):
             request = request._replace(**draw.choice(draw.choice((INVALID, EXTREME))))
         if action == "amend":
             request = request._replace(buy=False)  # An amend names no side.
-        # Matching is given deadlines only once it has sent a receipt.
-        if self.deadline_ms and len(self.answered) > RESEND_WINDOW:
+        if self.deadline_ms:
             request = request._replace(deadline_ms=int(time.time() * 1000) + draw.randint(1, self.deadline_ms))
         return self._number(request)
 
