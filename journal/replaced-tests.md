@@ -250,3 +250,76 @@ Each was checked by a model that did not write it.
 | The audit's drop-copy check | Changed after it had failed. **The check was wrong**: it runs after a restore, where the manual puts the generation in front of an OrderID. It is still exact |
 | The audit's auction price | Changed after it had failed. **The check was wrong**, in a case that [the manual left open](release-0.5.0.md#the-audits). It still demands one price. Transcriptions of the manual, the check and the product agreed on 150,019 random books |
 | `HaltsTest.assertEverywhere`, `MissingRequestsTest` | At least as strict |
+
+## Changed after 0.5.0
+
+Checked by a model that did not write the changes, from db272a86 through **c37f73cc**. It read every diff that takes a line from a test, checker or model, and ran what it changed.
+No other model has checked its own changes yet.
+
+### Loosened, and restored
+
+| Test | What had gone | Now |
+| --- | --- | --- |
+| The simulator's `DeadlinesTest`, wrong clocks | Changed after it had failed: another trader went first, which hid that a venue's first order is now cancelled | The first order has its own cases. Six pass, and two are expected failures: [ground-2](bug-ground-2-first-order-cancelled-by-a-clock.md) |
+| `FinalAudit` | It took any time that order management sent with a block as an excuse for a cancel, and never demanded such a cancel | **In part.** An order that was late in every sending must be cancelled. While no replica's clock has jumped, that time may be ahead by no more than the run has lasted. The first try allowed no lead, but the product's is up to 109 ms, as are the deadlines that it judges. So a time that is seconds ahead is still believed |
+| `OldReleaseRefusedTest` | The leaders' refusals of an old gateway and an old member were matched by words that earlier commands had already put in the log. It no longer waited for the new gateway to be healthy | Each refusal must be logged after that node's start, and the wait is back. The log no longer names the refused node, which cannot be asked |
+| `UpgradedVenueTest` | That a bust is refused until an upgrade from 0.4.0 has ended | Asked again, while a gateway holds the new rules back |
+| `PreviousReleaseTest` | That `add-feed`, `add-group` and `rotate` are refused under rules 4. `UpgradeFrom040Test` has them, but there the handshake refuses first | In `UpgradeGateTest` |
+| The simulator's `LeftBehindTest` | A new wait came before the checks of memory and files | It comes after them |
+| `ClientOrderIdsTest` | The count of open orders. The old share of a half was wrong: the manual promises 62% | Counted again |
+| D2 | It passed on any failed assertion | It names its symptom, and `KnownBug` now demands one |
+
+### Looser, because the product does less
+
+| Test | What is no longer shown |
+| --- | --- |
+| `PreviousReleaseTest`, `PreviousReleaseOnKafkaTest`, `RollingUpgradeTest` | That new rules start beside an old gateway or ledger. That was backup-3's cause, and `UpgradeGateTest` demands the opposite. The load and its checks are unchanged |
+| The first two, `KafkaConsumersUpgradeTest`, `BenchTest` | Anything of 0.4.0 that runs beside this release, which refuses it. The same steps run from 0.5.0, or with a stop. The rotation of the secret moved whole to `UpgradeFrom040Test` |
+| `MassCancelTest` | A queue of at most 10, which is now 11. The old bound needed the refusal that stress-3 fixed. Each account can take one such place, and is then refused in healthy groups too |
+| `RecorderTest`, retention | That a quiet day goes on time. Its days have 400 requests, not 50, since the old test demanded the loss of the only census. `RecordGapsTest` has the quiet venue |
+
+### As strict, or stricter
+
+| Test | Why |
+| --- | --- |
+| `MembersTest`, the rebooted founder | Reversed in part, and rightly: it demanded a wait for a node that runs, which is raft-4. The wait for two that are down is still demanded |
+| `OldRollTest`, two planted bugs, `recovery.pml` | Every old case and assertion stays. The bugs and the model follow raft-5's rule. They were not run |
+| `ReferenceMatcher`, matching's `Venue` and `VenueFlow` | They follow rules 6, compare one more field and draw more amends. The reference had copied two of the product's mistakes, so for stops and auctions it no longer describes rules 5 |
+| `Auctioneer`, `MarketsTest` | Settings go only to `oms-1`, which now owns them. The other groups must learn them, under the same checks |
+| `OpenVenueTest` | `auction` is one step, so the notice between its two is gone. The list is still exact |
+| `RequestRecordTest` | The gap that it expected was J1. The rows are demanded now, and the old assertions stay for a trimmed branch |
+| `EngineTest`, `FixSessionTest`, `Firm` | The same assertions. The tests now say when the socket was empty, which the engine used to infer |
+| `SubmitterTest` | The same 10 ms, on the early side |
+| S12 in `LongFetchTest` and `MuchOutputTest`, O3 | Three expected failures are assertions |
+| K10, L15, N7, O7, R15, R32, S15 | Each names its symptom |
+| `OmsModelTest` | 60 tries for five earlier rules, where four had 40 |
+| `Nemesis` and the simulated world | New faults come only above seed 50,000,000, and draw nothing below it |
+| M18 in `MembersTest`, and O3's heir | Both expected failures are assertions. `MembersTest` and `OldRollTest` now run a second group, without which no rebooted group elects. A new case demands that wait |
+| `TickerTest` | Its old cases leave out the new `WATCHED` message, which two new ones check exactly |
+| The others | Only additions, arguments, versions or moved fixtures |
+
+## What was looser in 0.5.0
+
+The same model went through the earlier rows of this file that were left looser.
+
+| Test | Verdict |
+| --- | --- |
+| `SecondFollowerTest`, 800 ms | **Restored, and it fails**: [ground-1](bug-ground-1-quiet-logon-waits-for-a-frozen-follower.md). The 800 ms are still demanded too |
+| `RecordedRequestsTest`, late copies (C1) | Without its filter it would fail only when a failover happens to resend enough. So `RequestRecordTest.givesARequestOneOutcomeHoweverLateItIsSentAgain` stages that resend, **and fails** as expected. The filter should go with the fix |
+| The audit's probes | They come back when a starved gateway sends them away. In binary only that cause is excused. FIX names none, so there one bare close of a session is |
+| Deadlines and production's flags | `DefaultsUnderFaultsTest` has both, under kills and freezes, and bounds each fill's time from outside. 64 further seeds have the 5 s default. The audit's traders give deadlines from their first request again. The simulator still believes a forwarded deadline's value, and the audit's FIX sessions still give none |
+| Seeds that halt or lose a group | **Restored**: 460 more, so 614 in all |
+| An expiry's cancel | `ExpiryTest` holds it to the manual's half second in a quiet market. Among faults nothing is promised |
+| The audit's take-over | **Restored** but for the one refusal that the manual allows, which it now knows by its words |
+| `load` takes accounts over again | Still looser. The simulator's traders, `SteadyTrading` and `DefaultsUnderFaultsTest` do not, and the last reconnects after both gateways are killed |
+| `GreedyCaller` | **As strict; the guess was wrong.** In `SharesTest` all 1,101 answered retirements of its own name succeeded. They name new streams, as they did before, so nothing can overtake them |
+| `MaintenanceTest`, `RepairTest` | The old assertions were wrong, since an election may follow at any time. `PreviousReleaseTest`, whose leaders change only on request, shows that the chosen one still leads. `handover`'s retry still has no test |
+| a265bdae | `LedgerTest` now has it |
+| `KafkaClusterTest` | Nothing promises that `status` has a new consumer at once |
+| K1 and K19 | As strict as the manual: repeats but never a skip, and synced offsets or an alarm. The old assertions need the deleted `Sighting` |
+| Keyless consumers under 0.4.0, K21, K22 | The first cannot be staged, since 0.4.0 is refused. The others assert what the manual promises: nothing is deleted until the names are confirmed |
+| `HaltsTest`, the reversed case | Its old demand is back as C4, an expected failure in `SharedSettingsTest` |
+| Seeds 78 and 2056 | A seed cannot be put back, since each change of the product draws anew. `MuchOutputTest` stages 2056's case and must now pass. Seed 78's failure stays unexplained |
+| A post-only amend in an upgrade | It may go either way only as rules 5 start, so the rolling upgrades from 0.5.0 are exact |
+| `PreviousBytesTest`, prefixed noise | As strict as it can be: 0.4.0 cannot read a prefix |
+| The audit and a binary report's last fields | Still looser. It checks fees in the streams and statements, not in binary reports |

@@ -16,6 +16,7 @@ import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -100,6 +101,23 @@ final class RequestRecordTest {
         assertThat(copiesOf(venue).get(0).rows(1, PartTable.REQUESTS))
                 .map(RequestTable.OUTCOME::label)
                 .containsExactly("unknown_instrument", "other_content", "skips_ahead");
+    }
+
+    /** As after a failover, when a gateway sends again all that has had no answer. */
+    @Test
+    void givesARequestOneOutcomeHoweverLateItIsSentAgain() {
+        var venue = new TestVenue(1, 5);
+        Request first = new Request();
+        first.account = 1;
+        venue.send(first);
+        venue.refuse(false, Report.RESEND_WINDOW);
+        venue.sendAsItIs(first);
+        List<long[]> rows = copiesOf(venue).get(0).rows(1, PartTable.REQUESTS);
+
+        KnownBug.expectFailure(
+                "C1",
+                "too_old",
+                () -> assertThat(rows).map(RequestTable.OUTCOME::label).containsOnly("unknown_instrument"));
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.Layout;
 import io.kestrel.operations.process.NodeProcess;
 import io.kestrel.operations.setup.Setup;
+import io.kestrel.protocol.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,27 @@ class LedgerTest {
 
     @TempDir
     Path dir;
+
+    @Test
+    void oneThatCannotTellWhetherTheKeyIsRevokedIsNotTakenForDownByRestart() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1")) {
+            String key = " --key-file " + local.keyFile("admin anna");
+            long pid = local.process("ledger-1").pid().orElseThrow();
+            local.ok("stop oms-1-a");
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> local.run("status" + key)
+                                    .out()
+                                    .lines()
+                                    .anyMatch(line ->
+                                            line.contains("ledger-1") && line.contains(NodeStatus.CANNOT_TELL))))
+                    .isTrue();
+
+            local.run("restart ledger-1" + key).failedWith(1, NodeStatus.CANNOT_TELL);
+
+            assertThat(local.process("ledger-1").pid()).hasValue(pid);
+        }
+    }
 
     @Test
     void noTradeHasOnlyOneCopyAndStatementsEqualTheBalances() throws IOException {

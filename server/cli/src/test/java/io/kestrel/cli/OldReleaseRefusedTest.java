@@ -5,13 +5,16 @@ import static io.kestrel.cli.Upgrades.failToLogOn;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.operations.Await;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.platform.Link;
 import io.kestrel.protocol.OldRelease;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +37,7 @@ class OldReleaseRefusedTest {
 
             old.ok(local, "stop gateway-1");
             local.ok("start gateway-1");
+            local.awaitStatus("gateway-1", status -> status.node("gateway-1").isHealthy());
             failToLogOn(local, "gateway-1");
             awaitLogged(local, "gateway-1", OldRelease.refusal("order management's leader"));
 
@@ -55,9 +59,10 @@ class OldReleaseRefusedTest {
             assertThat(local.run("status --json").out()).contains("\"risk\"").doesNotContain("\"other\"");
 
             local.ok("stop gateway-2");
+            Instant gatewayStart = Instant.now();
             old.ok(local, "start gateway-2");
             failToLogOn(local, "gateway-2");
-            awaitLogged(local, local.leaderOf("oms-1"), AT_HELLO);
+            awaitRefusal(local, local.leaderOf("oms-1"), gatewayStart);
             local.ok("restart gateway-2");
 
             local.ok("handover matching-1 --to matching-1-a");
@@ -72,8 +77,9 @@ class OldReleaseRefusedTest {
             Path data = local.process("matching-1-c").node().dataDir();
             Files.move(data, dir.resolve("newer-data"));
             Files.createDirectory(data);
+            Instant memberStart = Instant.now();
             old.ok(local, "start matching-1-c");
-            awaitLogged(local, "matching-1-a", AT_HELLO);
+            awaitRefusal(local, "matching-1-a", memberStart);
             ClusterStatus status = local.awaitStatus(
                     "the old member",
                     now -> OldRelease.isRefusal(now.node("matching-1-c").note()));
@@ -81,5 +87,14 @@ class OldReleaseRefusedTest {
                     .containsExactlyInAnyOrder("matching-1-a", "matching-1-b");
             local.ok("restart matching-1-c");
         }
+    }
+
+    /** The line names no peer, and others have been refused in the same words before. */
+    private static void awaitRefusal(TestCluster local, String node, Instant since) throws IOException {
+        Path log = local.process(node).log();
+        Predicate<String> refuses = line ->
+                line.contains(AT_HELLO) && Instant.parse(line.split(" ", 2)[0]).isAfter(since);
+        Await.until(TestCluster.PATIENCE, () -> Files.readAllLines(log).stream().anyMatch(refuses));
+        assertThat(Files.readAllLines(log)).anyMatch(refuses);
     }
 }

@@ -35,6 +35,9 @@ class UpgradeGateTest {
             awaitWaitingFor(local, "ledger-1", 4);
 
             local.run(FEES).failedWith(1, "finish the upgrade first");
+            local.run("add-feed").failedWith(1, "Upgrade every node first");
+            local.run("add-group oms").failedWith(1, "matching-1 has not started this release's rules");
+            local.run("rotate secret add").failedWith(1, "Upgrade every node first");
             try (Cluster cluster = local.open()) {
                 Key watch = cluster.secrets().keys().issue(new Identity(Scope.WATCH, "1", 1));
                 assertThatThrownBy(() -> Trader.connect(

@@ -1,5 +1,6 @@
 package io.kestrel.simulator;
 
+import io.kestrel.protocol.Request;
 import io.kestrel.simulator.exchange.Auctioneer;
 import io.kestrel.simulator.exchange.Buster;
 import io.kestrel.simulator.exchange.Exchange;
@@ -31,6 +32,9 @@ public final class Simulation {
 
     /** Beyond this, single lanes hang, and links narrow. */
     static final long LAST_WHOLE_FAULTS_SEED = 50_000_000;
+
+    /** Beyond this, every trader has the Java client's default deadline. */
+    static final long LAST_HASTY_SEED = 1_000_000_000;
 
     private static final int MOST_UNANSWERED = 200;
 
@@ -69,20 +73,29 @@ public final class Simulation {
         return new Verdict(seed, failure, reached, world.trace().hash(), world.nowNs());
     }
 
+    /** This and {@link #halts} go by the seed's number, so that any few dozen seeds have each. */
+    static boolean losesGroup(long seed) {
+        return seed > LAST_PLAIN_SEED && seed % 15 == 7;
+    }
+
+    static boolean halts(long seed) {
+        return seed > LAST_PLAIN_SEED && seed % 4 == 3;
+    }
+
     private static void play(long seed, Exchange exchange) {
         World world = exchange.world();
         world.trace().event("exchange", "* " + exchange.shape());
-        // By the seed's number, so that any few dozen seeds have each.
-        boolean losesGroup = seed > LAST_PLAIN_SEED && seed % 15 == 7;
+        boolean losesGroup = losesGroup(seed);
         if (losesGroup) {
             exchange.traders().askForCancelOnDisconnect(account -> account % 3 != 0);
         }
-        if (seed > LAST_PATIENT_SEED) {
+        if (seed > LAST_HASTY_SEED) {
+            exchange.traders().setDeadlines(account -> Request.DEFAULT_DEADLINE_MS);
+        } else if (seed > LAST_PATIENT_SEED) {
             exchange.traders().setDeadlines(account -> account % 3 == 0 ? 0 : account % 3 == 1 ? 20 : 300);
         }
         exchange.open();
-        Optional<Halts> halts =
-                seed > LAST_PLAIN_SEED && seed % 4 == 3 ? Optional.of(new Halts(exchange)) : Optional.empty();
+        Optional<Halts> halts = halts(seed) ? Optional.of(new Halts(exchange)) : Optional.empty();
         Optional<Tariffs> tariffs =
                 seed > LAST_PLAIN_SEED && seed % 4 == 1 ? Optional.of(new Tariffs(exchange)) : Optional.empty();
         Optional<Auctioneer> auctioneer =

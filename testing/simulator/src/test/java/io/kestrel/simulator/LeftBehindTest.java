@@ -51,9 +51,6 @@ class LeftBehindTest {
             scenario.snapshot(leader);
             scenario.world.network().mendAll();
             scenario.awaitLog(behind, "installed a snapshot");
-            // Until the leader has heard of it, it keeps its log, and the next round would need no snapshot.
-            scenario.exchange.await(
-                    "it keeps up", () -> scenario.statusOf(leader).keepingUp().contains(behind.name()));
 
             assertThat(replaced.stateBytes()).isZero();
             assertThat(behind.host().disk().paths())
@@ -61,6 +58,10 @@ class LeftBehindTest {
                     .hasSizeLessThan(25);
             assertThat(behind.host().disk().usedBytes())
                     .isLessThan(2 * leader.host().disk().usedBytes());
+
+            // Until the leader has heard of it, it keeps its log, and the next round would need no snapshot.
+            scenario.exchange.await(
+                    "it keeps up", () -> scenario.statusOf(leader).keepingUp().contains(behind.name()));
         }
         scenario.healAndAudit();
     }

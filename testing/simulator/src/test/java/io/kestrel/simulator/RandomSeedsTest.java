@@ -40,6 +40,25 @@ class RandomSeedsTest {
     }
 
     @Test
+    void soDoFurtherSeedsThatAllHaltOrLoseAGroup() {
+        assertThat(LongStream.rangeClosed(
+                                Simulation.LAST_PLAIN_SEED + SEEDS / 4 + 1, Simulation.LAST_PLAIN_SEED + SEEDS)
+                        .filter(seed -> Simulation.halts(seed) || Simulation.losesGroup(seed))
+                        .parallel()
+                        .mapToObj(Simulation::run)
+                        .filter(verdict -> verdict.failure().isPresent())
+                        .map(SeedRange::describe))
+                .isEmpty();
+    }
+
+    @Test
+    void soDoSeedsWithTheDefaultDeadline() {
+        SeedRange batch = new SeedRange(Simulation.LAST_HASTY_SEED + 1, SEEDS / 32, 5).run(CORES, verdict -> {});
+
+        assertThat(batch.failures()).map(SeedRange::describe).isEmpty();
+    }
+
+    @Test
     void soDoSeedsWhoseRequestsExpire() {
         SeedRange batch = new SeedRange(Simulation.LAST_PATIENT_SEED + 1, SEEDS / 8, 5).run(CORES, verdict -> {});
         assertThat(batch.failures()).map(SeedRange::describe).isEmpty();

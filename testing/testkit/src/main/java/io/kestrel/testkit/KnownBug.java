@@ -8,10 +8,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 public final class KnownBug {
     private KnownBug() {}
 
-    public static void expectFailure(String id, ThrowingCallable assertion) {
-        expectFailure(id, "", assertion);
-    }
-
     /** The failure's message must contain the {@code symptom}, so that no other fault passes for the bug. */
     public static void expectFailure(String id, String symptom, ThrowingCallable assertion) {
         assertThatThrownBy(assertion, "%s no longer shows: unmark this, and take it out of the known issues", id)

@@ -330,7 +330,10 @@ class DailyStatementTest {
         close(NOON + 1);
         transfer(NOON + 2, "in", 100);
 
-        KnownBug.expectFailure("D2", () -> assertThat(closedAndRead(MONDAY)).contains("1 USD closing 10001.00"));
+        KnownBug.expectFailure(
+                "D2",
+                "1 USD closing 10000.00",
+                () -> assertThat(closedAndRead(MONDAY)).contains("1 USD closing 10001.00"));
     }
 
     @Test

@@ -129,6 +129,7 @@ class ClientOrderIdsTest {
         taker.send(named("b", taker.order(1, false, 9, 1)));
 
         assertThat(maker.refusals()).containsExactly(Outcome.OVERLOADED);
+        assertThat(maker.openOrders()).hasSize(1_250);
         assertThat(noteBytes()).isEqualTo(1_250 * ClientOrderIds.BYTES_EACH);
         assertThat(taker.openOrders()).hasSize(1);
 

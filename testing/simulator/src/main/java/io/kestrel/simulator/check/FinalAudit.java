@@ -48,7 +48,7 @@ public final class FinalAudit {
     private record Part(int instrument, int awaitedGroup) {}
 
     /** What has one sequence in a matching group, with the time of its entry. A pull has no message. */
-    private record Input(int omsGroup, @Nullable Forwarded message, long timeMs, long sendersTimeMs) {}
+    private record Input(int omsGroup, @Nullable Forwarded message, long timeMs, StreamRecord.Sendings sendings) {}
 
     /** A message of an orders stream: a request or a directive. */
     private record Forwarded(
@@ -159,9 +159,9 @@ public final class FinalAudit {
                 requests.add(request);
                 request.deadlineMs = next.message.request.deadlineMs;
                 // A block may be sent several times, and no stream shows which sending was logged.
-                if (request.deadlineMs != 0
-                        && request.deadlineMs < next.sendersTimeMs
-                        && cancelledAsLate.contains(sequence)) {
+                long sentMs =
+                        cancelledAsLate.contains(sequence) ? next.sendings.latestMs() : next.sendings.earliestMs();
+                if (request.deadlineMs != 0 && request.deadlineMs < sentMs) {
                     request.deadlineMs = 1;
                 }
                 matcher.completeAmend(request);
@@ -271,7 +271,7 @@ public final class FinalAudit {
         for (Told told : receipts) {
             Receipt receipt = told.receipt;
             if (told.notice != null) {
-                input.add(new Input(receipt.omsGroup(), null, receipt.timeMs(), 0));
+                input.add(new Input(receipt.omsGroup(), null, receipt.timeMs(), new StreamRecord.Sendings(0, 0)));
             }
             Queue<Forwarded> sent = orders.get(receipt.omsGroup() - 1);
             if (receipt.firstSequence() != input.size() + 1 || receipt.count() > sent.size()) {
@@ -279,8 +279,8 @@ public final class FinalAudit {
             }
             for (int i = 0; i < receipt.count(); i++) {
                 StreamRecord stream = wiretap.stream(Streams.orders(receipt.omsGroup(), group));
-                long sendersTimeMs = stream.sendersTimeMs(stream.lastId() - sent.size() + 1);
-                input.add(new Input(receipt.omsGroup(), sent.remove(), receipt.timeMs(), sendersTimeMs));
+                StreamRecord.Sendings sendings = stream.sendingsOf(stream.lastId() - sent.size() + 1);
+                input.add(new Input(receipt.omsGroup(), sent.remove(), receipt.timeMs(), sendings));
             }
         }
         if (!orders.stream().allMatch(Queue::isEmpty)) {

@@ -21,7 +21,8 @@ public final class StreamRecord {
     private final Long2ObjectHashMap<Position> positions = new Long2ObjectHashMap<>();
     private long lastId;
     private long highestId;
-    private final Long2LongHashMap sendersTimesMs = new Long2LongHashMap(0);
+    private final Long2LongHashMap earliestSendingsMs = new Long2LongHashMap(0);
+    private final Long2LongHashMap latestSendingsMs = new Long2LongHashMap(0);
 
     StreamRecord(String name) {
         this.name = name;
@@ -58,14 +59,17 @@ public final class StreamRecord {
                 .toList();
     }
 
-    /** The latest time that any sending of this message has given for its deadline, or zero. */
-    public long sendersTimeMs(long id) {
-        return sendersTimesMs.get(id);
+    /** The times that the sendings of a message have given for its deadline, or zeros. */
+    record Sendings(long earliestMs, long latestMs) {}
+
+    Sendings sendingsOf(long id) {
+        return new Sendings(earliestSendingsMs.get(id), latestSendingsMs.get(id));
     }
 
     void seeSendersTime(Block block, long timeMs) {
         for (long id = block.after().id() + 1; timeMs > 0 && id <= block.last().id(); id++) {
-            sendersTimesMs.put(id, Math.max(timeMs, sendersTimesMs.get(id)));
+            earliestSendingsMs.put(id, Math.min(timeMs, earliestSendingsMs.getOrDefault(id, timeMs)));
+            latestSendingsMs.put(id, Math.max(timeMs, latestSendingsMs.get(id)));
         }
     }
 

@@ -29,6 +29,7 @@ public final class Wiretap {
 
     private record Reading(String stream, long afterId, long lastId) {}
 
+    private final World world;
     private final Map<SimHost, String> groups;
     private final Map<String, StreamRecord> streams = new HashMap<>();
     private final Map<String, FenceRecord> fences = new HashMap<>();
@@ -39,6 +40,7 @@ public final class Wiretap {
 
     /** Taps the links that have a replica at either end. {@code groups} gives each replica's group. */
     public Wiretap(World world, Map<SimHost, String> groups) {
+        this.world = world;
         this.groups = groups;
         world.trace().onSend(this::onFrame);
     }
@@ -72,6 +74,14 @@ public final class Wiretap {
         }
     }
 
+    /** While all clocks are right, a sender can think another group's time ahead by no more than the run has lasted. */
+    private long credibleTimeMs(SimHost sender, long claimedMs) {
+        long latestMs = sender.epochMillis() + world.nowNs() / World.MILLIS;
+        return claimedMs > latestMs && groups.keySet().stream().noneMatch(SimHost::clockHasJumped)
+                ? latestMs
+                : claimedMs;
+    }
+
     private void check(SimLink link, NodeMessage message) {
         String sender = link.local().name();
         if (message instanceof NodeMessage.Fence fence) {
@@ -80,7 +90,7 @@ public final class Wiretap {
                     fence.epoch().term());
         } else if (message instanceof NodeMessage.Append append) {
             stream(append.stream()).see(sender, append.block());
-            stream(append.stream()).seeSendersTime(append.block(), append.leastTimeMs());
+            stream(append.stream()).seeSendersTime(append.block(), credibleTimeMs(link.local(), append.leastTimeMs()));
         } else if (message instanceof NodeMessage.Tail tail) {
             stream(tail.stream()).see(sender, tail.tail());
             Long term = termOfAttempt.get(new OnLink(link, tail.stream(), tail.attempt()));

@@ -37,6 +37,7 @@ public final class SimHost {
     private int processorPercent = 100;
     private long clockOriginNs;
     private long wallOffsetMillis = FIRST_EPOCH_MILLIS;
+    private boolean clockHasJumped;
     private long stepNs;
     private int writesUntilHalt;
     private boolean haltCutsPower;
@@ -179,6 +180,11 @@ public final class SimHost {
     public void jumpWallClock(long millis) {
         note("has its clock moved by " + millis + " ms");
         wallOffsetMillis += millis;
+        clockHasJumped = true;
+    }
+
+    public boolean clockHasJumped() {
+        return clockHasJumped;
     }
 
     @Override

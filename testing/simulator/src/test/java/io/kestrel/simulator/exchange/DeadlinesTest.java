@@ -16,6 +16,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,31 @@ class DeadlinesTest {
 
         assertThat(alice.answers.subList(2, 5)).containsExactly(Outcome.ACCEPTED, Outcome.EXPIRED, Outcome.ACCEPTED);
         assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"desk, 60000", "desk, -60000", "watched, 60000", "watched, -60000", "oms-1, 60000", "matching-1, -60000"
+    })
+    void wrongClocksSpareAVenuesFirstOrderToo(String where, long aheadMs) {
+        assertThat(firstOrdersReports(where, aheadMs)).containsExactly(Report.Kind.ACCEPTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"oms-1, -60000", "matching-1, 60000"})
+    void evenIfMatchingsClocksAreTheLaterOnes(String where, long aheadMs) {
+        List<Report.Kind> reports = firstOrdersReports(where, aheadMs);
+
+        KnownBug.expectFailure(
+                "ground-2", "[ACCEPTED, CANCELLED]", () -> assertThat(reports).containsExactly(Report.Kind.ACCEPTED));
+    }
+
+    private List<Report.Kind> firstOrdersReports(String where, long aheadMs) {
+        hostsOf(where).forEach(host -> host.jumpWallClock(aheadMs));
+        floor.world.runFor(2 * World.SECONDS);
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
+        rest(alice);
+        floor.world.runFor(World.SECONDS);
+        return alice.reports;
     }
 
     /** The clocks end up behind by more than the outage, by less, or are set right after having been ahead. */

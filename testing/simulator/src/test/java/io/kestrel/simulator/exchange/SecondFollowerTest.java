@@ -11,6 +11,7 @@ import io.kestrel.protocol.Position;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -63,12 +64,28 @@ public class SecondFollowerTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aFrozenFollowerIsLeftEvenWhileNobodyTrades(int follower) {
+        assertThat(quietLogonNs(follower, 0)).isLessThan(800 * World.MILLIS);
+    }
+
+    @Test
+    void aLogonWaitsOnlyBrieflyForAFrozenFollowerWhileNobodyTrades() {
+        long worseNs =
+                Math.max(quietLogonNs(0, World.SECONDS), new SecondFollowerTest().quietLogonNs(1, World.SECONDS));
+        assertThat(worseNs).isLessThan(800 * World.MILLIS);
+
+        KnownBug.expectFailure(
+                "ground-1",
+                "the logon's wait",
+                () -> assertThat(worseNs).as("the logon's wait").isLessThan(150 * World.MILLIS));
+    }
+
+    private long quietLogonNs(int frozenFollower, long quietNs) {
         settled();
-        follower(follower).pause();
+        floor.world.runFor(quietNs);
+        follower(frozenFollower).pause();
         long frozenNs = floor.world.nowNs();
         floor.logOn(ALICE + 1, WATCHED);
-
-        assertThat(floor.world.nowNs() - frozenNs).isLessThan(800 * World.MILLIS);
+        return floor.world.nowNs() - frozenNs;
     }
 
     /** With thousands of accounts, that would stall the one follower that a new leader's commits need. */
