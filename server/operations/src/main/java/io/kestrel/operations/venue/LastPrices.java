@@ -11,6 +11,7 @@ import io.kestrel.operations.GroupSettings;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.operations.Maintenance;
 import io.kestrel.operations.verify.Drain;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -112,12 +113,16 @@ public final class LastPrices {
         return started.get() >= 6;
     }
 
-    /** By instrument, for those of the wanted that have a trade in the stream. */
+    /**
+     * By instrument, for those of the wanted that have a trade in the stream since its last jump. The record does not show which of the
+     * earlier trades the restore undid.
+     */
     static Map<Integer, Trade> lastTrades(RecordSource record, String stream, long lastId, Set<Integer> wanted) {
         Map<Integer, Trade> found = new HashMap<>();
         Reader message = new Reader();
-        for (long end = lastId; end > 0 && found.size() < wanted.size(); ) {
-            long start = Math.max(0, end - STRETCH);
+        long jumpId = Generations.start(Generations.of(lastId));
+        for (long end = lastId; end > jumpId && found.size() < wanted.size(); ) {
+            long start = Math.max(jumpId, end - STRETCH);
             Map<Integer, Trade> inStretch = new HashMap<>();
             List<Gap> gaps = record.forEach(stream, start, end, block -> {
                 for (Reader messages = new Reader().wrap(block.messages()); messages.nextMessage(message); ) {
@@ -127,7 +132,6 @@ public final class LastPrices {
             });
             inStretch.keySet().retainAll(wanted);
             inStretch.forEach(found::putIfAbsent);
-            // A restore leaps over very many IDs.
             end = gaps.stream().mapToLong(gap -> gap.from().id()).reduce(start, Math::min);
         }
         return found;
