@@ -112,13 +112,18 @@ public final class Administration {
                 "went on from a forced member: changes made after the entry before this one may have been lost",
                 "");
         publish(entry, List.of());
+        matching.settings.onForcedAdmission();
     }
 
     /** Matching has passed on the first group's settings. */
     public void onSettings(Settings settings, long timeMs) {
         if (markets.isNews(settings)) {
+            state.settings.setVersion(settings.instrument(), settings.version());
+            // A forced admission restates every instrument's, which would crowd the history out.
+            if (!settings.equals(state.settings.of(settings.instrument()))) {
             List<Change.Event> effects = markets.take(settings, timeMs);
             publish(state.auditTrail.add(timeMs, FIRST_GROUP, "take " + AuditText.of(settings), ""), effects);
+}
         }
     }
 

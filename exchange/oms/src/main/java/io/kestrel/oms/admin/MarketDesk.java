@@ -49,11 +49,14 @@ final class MarketDesk {
     }
 
     List<Change.Event> copy(OmsChange.CopyListings copy, long timeMs) {
-        return admit(
+        List<Change.Event> listed = admit(
                 copy.listings().stream().map(Change.Listed::instrument),
                 copy.restrictions(),
                 () -> new ListingDraft(state).copy(copy),
                 timeMs);
+        // The first group is given only listings that it has lost, and it has lost their settings too.
+        copy.listings().forEach(each -> matching.settings.onChanged(each.instrument().id()));
+        return listed;
     }
 
     /** States and settings may have come before their listing. */

@@ -31,12 +31,23 @@ public final class SettingsPublisher {
 
     /** Call it after each change to an instrument's settings, or to the venue's for 0. */
     public void onChanged(int instrument) {
-        if (decides()) {
-            settings.setVersion(instrument, settings.version(instrument) + 1);
+        if (!decides()) {
+            return;
+        }
+        // Like report numbers, versions go on beyond any that a lost log can have given out.
+        settings.setVersion(instrument, Math.max(settings.version(instrument), state.accounts.reportsStart()) + 1);
+        // A survivor that lacks a message to matching is refused. A group that is added later gets the settings from setup.
+        if (!state.peers.isAlone()) {
             for (int group : venue.matchingGroupsOf(instrument)) {
                 states.publish(group, settings.of(instrument));
             }
         }
+    }
+
+    /** Other groups may have copies of changes that this one has lost, so all its settings replace theirs. */
+    public void onForcedAdmission() {
+        onChanged(0);
+        venue.listed.after(0).forEach(this::onChanged);
     }
 
     /** For a matching group that is new, or that passed over what it was sent under older rules. */

@@ -93,7 +93,7 @@ public final class MarketSettings {
                 .sorted();
     }
 
-    /** Takes the first group's rules, even for an instrument that is not yet listed here. */
+    /** Takes the first group's rules, even for an instrument that is not yet listed here. A delisting is never undone. */
     public void copy(int instrument, MarketRules rules) {
         int row = rows.findOrInsert(instrument, 0);
         if (!rules.sizes().equals(of(instrument).sizes())) {
@@ -101,7 +101,7 @@ public final class MarketSettings {
         }
         rows.set(row, BAND_BPS, rules.bandBps());
         rows.set(row, PHASE, rules.phase().ordinal());
-        rows.set(row, DELISTED, rules.delisted() ? 1 : 0);
+        rows.set(row, DELISTED, rules.delisted() || isDelisted(instrument) ? 1 : 0);
     }
 
     private void setSizes(int row, Sizes sizes) {

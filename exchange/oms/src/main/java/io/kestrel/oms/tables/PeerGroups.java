@@ -23,6 +23,11 @@ public final class PeerGroups {
         return (int) Math.max(0, count.get(0));
     }
 
+    /** Whether a leader has said that there is no other group. */
+    public boolean isAlone() {
+        return count() == 1;
+    }
+
     public void setCount(int groups) {
         // A leader says zero if it proposed this before it saw the third rules start.
         if (groups != 0 || !isAwaited()) {
