@@ -74,6 +74,7 @@ public final class Broadcast {
             finishEasing(new SetTrading(open.instrument(), TradingState.OPEN));
             awaitCaches();
         } else if (change instanceof OmsChange.Relist relist) {
+            regainListings();
             groups.get(0).change(relist);
             atOnce(1, first -> first.awaitMatching(relist.instrument()));
             copyMarket();
@@ -96,6 +97,7 @@ public final class Broadcast {
 
     /** A closed one is halted in matching before any group but the first knows of it. One that is listed already keeps its state. */
     public void list(Instrument instrument, boolean closed) {
+        regainListings();
         OmsClient first = groups.get(0);
         if (closed) {
             first.change(new OmsChange.ListClosed(instrument));
@@ -109,6 +111,14 @@ public final class Broadcast {
                 && !groups.stream().allMatch(GroupSettings::hasVersions)
                 && first.listing(instrument.id()).ownState() == TradingState.HALTED) {
             send(new SetTrading(instrument.id(), TradingState.HALTED));
+        }
+    }
+
+    /** Must precede each new asset or listing, so that the first group gives out no number that it has lost in a forced admission. */
+    void regainListings() {
+        OmsClient first = groups.get(0);
+        if (groups.size() > 1 && GroupSettings.mayHaveLostChanges(first)) {
+            groups.stream().skip(1).forEach(group -> GroupListings.giveBack(group, first));
         }
     }
 

@@ -53,9 +53,12 @@ public record GroupListings(List<Asset> assets, List<Listed> listings) {
     /** Gives another group whatever it lacks of the first group's, so that no instrument is there without its settings and state. */
     static void copy(OmsClient first, OmsClient group) {
         GroupListings theirs = of(group);
-        Set<Integer> listed = theirs.listedIds();
+        // Only its symbol can change. The group refuses a listing that differs otherwise from its own of that number.
+        Set<Instrument> listed = theirs.listings.stream()
+                .map(listing -> listing.instrument().withSymbol(""))
+                .collect(Collectors.toSet());
         List<OmsReply.Listing> missing = Venue.instrumentsOf(first).stream()
-                .filter(listing -> !listed.contains(listing.instrument().id()))
+                .filter(listing -> !listed.contains(listing.instrument().withSymbol("")))
                 .toList();
         inBatches(
                 less(first.assets(), theirs.assets), some -> group.change(new OmsChange.CopyListings(some, List.of())));
@@ -69,6 +72,40 @@ public record GroupListings(List<Asset> assets, List<Listed> listings) {
                 .values()
                 .forEach(first::awaitMatching);
         inBatches(missing, some -> group.change(copyOf(some)));
+    }
+
+    /** Gives the first group the assets, listings and delistings that it has lost and another group has kept. */
+    static void giveBack(OmsClient group, OmsClient first) {
+        // The first group is read last, so it has whatever a command at the same time has given the other.
+        List<OmsReply.Listing> kept = Venue.instrumentsOf(group);
+        List<Asset> keptAssets = group.assets();
+        GroupListings own = of(first);
+        Map<Integer, String> symbols = own.assets.stream().collect(Collectors.toMap(Asset::id, Asset::symbol));
+        inBatches(
+                keptAssets.stream()
+                        .filter(asset -> !symbols.containsKey(asset.id())
+                                || ("".equals(symbols.get(asset.id())) && !asset.symbol().isEmpty()))
+                        .toList(),
+                some -> first.change(new OmsChange.CopyListings(some, List.of())));
+        // A lost listing may have taken a delisted one's symbol, and may have been delisted itself.
+        delistAsIn(kept, first);
+        Set<Integer> listed = own.listedIds();
+        inBatches(
+                kept.stream().filter(listing -> !listed.contains(listing.instrument().id())).toList(),
+                some -> first.change(copyOf(some)));
+        delistAsIn(kept, first);
+    }
+
+    private static void delistAsIn(List<OmsReply.Listing> kept, OmsClient first) {
+        Set<Integer> delisted = kept.stream()
+                .filter(listing -> listing.rules().delisted())
+                .map(listing -> listing.instrument().id())
+                .collect(Collectors.toSet());
+        Venue.instrumentsOf(first).stream()
+                .filter(listing -> !listing.rules().delisted())
+                .map(listing -> listing.instrument().id())
+                .filter(delisted::contains)
+                .forEach(id -> first.change(new OmsChange.Delist(id)));
     }
 
     private static OmsChange copyOf(List<OmsReply.Listing> listings) {

@@ -1,6 +1,7 @@
 package io.kestrel.operations;
 
 import io.kestrel.client.OmsClient;
+import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -17,6 +18,13 @@ public final class GroupSettings {
     /** Whether a group has started the rules under which settings have versions. */
     public static boolean hasVersions(OmsClient group) {
         return group.venue().rulesVersion() >= 6;
+    }
+
+    /** Whether the first group has gone on from a log that may lack changes which the others have. */
+    static boolean mayHaveLostChanges(OmsClient first) {
+        return hasVersions(first)
+                && first.query(new OmsCall.GetSettings(0), OmsReply.SettingsPage.class).settings().stream()
+                        .anyMatch(settings -> Eras.hasLeapt(0, settings.version()));
     }
 
     /** Returns false, having done nothing, unless both groups {@link #hasVersions have versions}. */

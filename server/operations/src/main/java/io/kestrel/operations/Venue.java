@@ -165,6 +165,7 @@ public final class Venue {
 
     public void name(OmsChange.AddAsset asset) {
         logged.requireInFile();
+        new Broadcast(groups, CALLS).regainListings();
         groups.get(0).change(asset);
         copyMarket();
     }
@@ -229,6 +230,7 @@ public final class Venue {
 
     /** Gives every group the first group's assets, instruments and settings, and a plain instrument for each unused ID up to {@code count}. */
     public void listNumberedInstruments(int count) {
+        new Broadcast(groups, CALLS).regainListings();
         OmsClient first = groups.get(0);
         GroupListings.inBatches(
                 GroupListings.of(first).missingUpTo(count, this::usualMatchingGroup),

@@ -1,6 +1,7 @@
 package io.kestrel.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
@@ -18,11 +19,13 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.FeeRates;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.MarketRules;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Phase;
+import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TradingState;
@@ -164,6 +167,52 @@ final class InterruptedCommandsTest {
     }
 
     @Test
+    void aNumberThatAForcedAdmissionLostIsNotGivenOutAgain() {
+        restart();
+        groups.get(1).change(new OmsChange.ListInstruments(List.of(NEW)));
+        machines.forceFirst();
+
+        broadcast.send(new OmsChange.Relist(1, "5", "1"));
+
+        assertThat(groups.get(0).listing(3).instrument()).isEqualTo(NEW);
+        assertThat(groups.get(0).listing(4).instrument().symbol()).isEqualTo("ONE");
+        assertThat(view(2)).isEqualTo(view(1));
+    }
+
+    @Test
+    void aLostListingCannotBeRepeatedWithOtherTerms() {
+        restart();
+        groups.get(1).change(new OmsChange.ListInstruments(List.of(NEW)));
+        machines.forceFirst();
+
+        assertThatThrownBy(() -> broadcast.list(new Instrument(3, "NEW", "5", "1", 1), false))
+                .hasMessageContaining("listed already");
+        assertThat(view(2)).isEqualTo(view(1));
+    }
+
+    @Test
+    void aLostDelistingComesBackWithTheHeirOfItsSymbol() {
+        restart();
+        var delisted = new MarketRules(Sizes.ANY, 0, Phase.CONTINUOUS, true);
+        groups.get(1).change(new OmsChange.CopySettings(List.of(new Settings.OfMarket(2, 9, delisted))));
+        groups.get(1).change(new OmsChange.ListInstruments(List.of(NEW.withSymbol("TWO"))));
+        machines.forceFirst();
+
+        broadcast.list(new Instrument(4, "FOUR", "1", "1", 1), false);
+
+        assertThat(GroupListings.of(groups.get(0))).isEqualTo(GroupListings.of(groups.get(1)));
+        assertThat(AgreementCheck.difference(groups)).isEmpty();
+    }
+
+    @Test
+    void anotherListingUnderTheSameNumberIsNotPassedOver() {
+        restart();
+        groups.get(1).change(new OmsChange.ListInstruments(List.of(new Instrument(3, "NEW", "5", "1", 1))));
+
+        assertThatThrownBy(() -> broadcast.list(NEW, false)).hasMessageContaining("oms-2: instrument 3 is listed already");
+    }
+
+    @Test
     void groupsThatDifferAreFound() {
         restart();
         groups.get(1).change(new OmsChange.SetPhase(2, Phase.AUCTION));
@@ -241,6 +290,11 @@ final class InterruptedCommandsTest {
         synchronized void admit(int calls, boolean withoutSecond) {
             callsLeft = calls;
             secondIsAway = withoutSecond;
+        }
+
+        synchronized void forceFirst() {
+            oms.get(0).startEra(1_800_000_000, timeMs);
+            flow();
         }
 
         synchronized boolean hasKilled() {
