@@ -71,7 +71,9 @@ class LostSettingsTest {
     }
 
     private List<OmsReply.Listing> listings(int group) {
-        return oms(group).query(new OmsCall.GetInstruments(0), OmsReply.Instruments.class).listings();
+        return oms(group)
+                .query(new OmsCall.GetInstruments(0), OmsReply.Instruments.class)
+                .listings();
     }
 
     private TestOms oms(int group) {

@@ -84,14 +84,17 @@ public record GroupListings(List<Asset> assets, List<Listed> listings) {
         inBatches(
                 keptAssets.stream()
                         .filter(asset -> !symbols.containsKey(asset.id())
-                                || ("".equals(symbols.get(asset.id())) && !asset.symbol().isEmpty()))
+                                || ("".equals(symbols.get(asset.id()))
+                                        && !asset.symbol().isEmpty()))
                         .toList(),
                 some -> first.change(new OmsChange.CopyListings(some, List.of())));
         // A lost listing may have taken a delisted one's symbol, and may have been delisted itself.
         delistAsIn(kept, first);
         Set<Integer> listed = own.listedIds();
         inBatches(
-                kept.stream().filter(listing -> !listed.contains(listing.instrument().id())).toList(),
+                kept.stream()
+                        .filter(listing -> !listed.contains(listing.instrument().id()))
+                        .toList(),
                 some -> first.change(copyOf(some)));
         delistAsIn(kept, first);
     }

@@ -209,7 +209,8 @@ final class InterruptedCommandsTest {
         restart();
         groups.get(1).change(new OmsChange.ListInstruments(List.of(new Instrument(3, "NEW", "5", "1", 1))));
 
-        assertThatThrownBy(() -> broadcast.list(NEW, false)).hasMessageContaining("oms-2: instrument 3 is listed already");
+        assertThatThrownBy(() -> broadcast.list(NEW, false))
+                .hasMessageContaining("oms-2: instrument 3 is listed already");
     }
 
     @Test

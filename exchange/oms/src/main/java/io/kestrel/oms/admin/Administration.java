@@ -121,9 +121,9 @@ public final class Administration {
             state.settings.setVersion(settings.instrument(), settings.version());
             // A forced admission restates every instrument's, which would crowd the history out.
             if (!settings.equals(state.settings.of(settings.instrument()))) {
-            List<Change.Event> effects = markets.take(settings, timeMs);
-            publish(state.auditTrail.add(timeMs, FIRST_GROUP, "take " + AuditText.of(settings), ""), effects);
-}
+                List<Change.Event> effects = markets.take(settings, timeMs);
+                publish(state.auditTrail.add(timeMs, FIRST_GROUP, "take " + AuditText.of(settings), ""), effects);
+            }
         }
     }
 

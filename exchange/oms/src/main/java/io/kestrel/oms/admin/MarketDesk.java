@@ -55,7 +55,8 @@ final class MarketDesk {
                 () -> new ListingDraft(state).copy(copy),
                 timeMs);
         // The first group is given only listings that it has lost, and it has lost their settings too.
-        copy.listings().forEach(each -> matching.settings.onChanged(each.instrument().id()));
+        copy.listings()
+                .forEach(each -> matching.settings.onChanged(each.instrument().id()));
         return listed;
     }
 

@@ -36,7 +36,8 @@ public final class SettingsPublisher {
         }
         // Like report numbers, versions go on beyond any that a lost log can have given out.
         settings.setVersion(instrument, Math.max(settings.version(instrument), state.accounts.reportsStart()) + 1);
-        // A survivor that lacks a message to matching is refused. A group that is added later gets the settings from setup.
+        // A survivor that lacks a message to matching is refused. A group that is added later gets the settings from
+        // setup.
         if (!state.peers.isAlone()) {
             for (int group : venue.matchingGroupsOf(instrument)) {
                 states.publish(group, settings.of(instrument));

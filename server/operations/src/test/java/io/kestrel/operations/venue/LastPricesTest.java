@@ -29,7 +29,8 @@ class LastPricesTest {
 
     @Test
     void aTradeThatARestoreMayHaveUndoneGivesNoPrice() {
-        assertThat(LastPrices.lastTrades(record(), "trades-1", AFTER_RESTORE, Set.of(1, 2, 3))).isEmpty();
+        assertThat(LastPrices.lastTrades(record(), "trades-1", AFTER_RESTORE, Set.of(1, 2, 3)))
+                .isEmpty();
     }
 
     private static RecordSource record() {
