@@ -1,5 +1,7 @@
 package io.kestrel.protocol;
 
+import java.util.stream.Stream;
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,18 +10,23 @@ import java.util.function.ToLongFunction;
 
 /**
  * The consumers on one group of the built-in bus. {@code oms-1} owns the list, and the bus adopts each version whole. Only the
- * cursors change within a version, and only upwards.
+ * cursors and the ends change within a version, and only upwards.
  *
  * @param entries those that are retired are oldest first
  * @param version zero until both groups have rules 5. The bus then still owns the names, and {@code oms-1} has a copy
  * @param forgottenThrough the version of the latest retirement that is no longer listed
+ * @param keepsEnds false until both groups have rules 6
+ * @param ends by the streams' names
  */
 public record ConsumerList(
         List<Entry> entries,
         @Since(5) long version,
-        @Since(5) long forgottenThrough) {
+        @Since(5) long forgottenThrough, @Since(6) boolean keepsEnds, @Since(6) List<End> ends) {
     /** The version of the rules from which a list has a version. */
     public static final int RULES = 5;
+
+    /** The version of the rules from which a list can keep ends. */
+    public static final int RULES_OF_ENDS = 6;
 
     public static final ConsumerList NONE = new ConsumerList(List.of(), 0, 0);
 
@@ -57,7 +64,7 @@ public record ConsumerList(
 
         /**
          * Whether {@code oms-1} keeps the cursor too. The cluster's own consumers send theirs again unasked. No sender refills a
-         * guest's stream, so the IDs that a bus has lost go to new messages, and a cursor must not outlast those that it covers.
+         * guest's stream, so a cursor must not outlast the messages that it covers.
          */
         public boolean isCursorCopied() {
             return !BusCall.isReserved(name) && !BusCall.isGuestStream(stream);
@@ -71,6 +78,28 @@ public record ConsumerList(
     /** A consumer's name on one stream. */
     public record Name(String stream, String consumer) {}
 
+    /**
+     * How far a guest's stream has come. No publisher or reader is told of a later message, so a bus that has lost some knows from
+     * this which IDs are used.
+     */
+    public record End(String stream, String publisher, Position last) {}
+
+    public ConsumerList(List<Entry> entries, long version, long forgottenThrough) {
+        this(entries, version, forgottenThrough, false, List.of());
+    }
+
+    public Position endOf(String stream) {
+        return ends.stream().filter(end -> end.stream.equals(stream)).map(End::last).findFirst().orElse(Position.START);
+    }
+
+    /** This list, keeping ends, with the later of each stream's. */
+    public ConsumerList reaching(List<End> others) {
+        Map<String, End> latest = new TreeMap<>();
+        Stream.concat(ends.stream(), others.stream())
+                .forEach(end -> latest.merge(end.stream, end, (own, other) -> other.last.id() > own.last.id() ? other : own));
+        return new ConsumerList(entries, version, forgottenThrough, true, List.copyOf(latest.values()));
+    }
+
     /** The entries that are not retired. */
     public Map<Name, Entry> living() {
         Map<Name, Entry> living = new HashMap<>();
@@ -83,14 +112,13 @@ public record ConsumerList(
                 entries.stream()
                         .map(entry -> entry.retired ? entry : entry.at(cursorOf.applyAsLong(entry)))
                         .toList(),
-                version,
-                forgottenThrough);
+version, forgottenThrough, keepsEnds, ends);
     }
 
-    /** This list, with each cursor that is higher in the other for the same registration. */
+    /** This list, with the other's later ends, and each cursor that is higher there for the same registration. */
     public ConsumerList raisedTo(ConsumerList other) {
         Map<Name, Entry> theirs = other.living();
-        return withCursors(own -> {
+        return (other.keepsEnds ? reaching(other.ends) : this).withCursors(own -> {
             Entry same = theirs.get(own.key());
             return same != null && same.registration == own.registration && same.bornMs == own.bornMs
                     ? Math.max(own.committedId, same.committedId)
@@ -151,9 +179,9 @@ public record ConsumerList(
         }
         List<Entry> retired = all.stream().filter(Entry::retired).toList();
         if (retired.size() <= RETIRED_KEPT) {
-            return new ConsumerList(List.copyOf(all), next, forgottenThrough);
+            return new ConsumerList(List.copyOf(all), next, forgottenThrough, keepsEnds, ends);
         }
         all.remove(retired.get(0));
-        return new ConsumerList(List.copyOf(all), next, retired.get(0).changedIn);
+        return new ConsumerList(List.copyOf(all), next, retired.get(0).changedIn, keepsEnds, ends);
     }
 }

@@ -211,9 +211,9 @@ public sealed interface OmsReply {
     @Tag(10)
     record AuditTrail(List<AuditEntry> entries, boolean more) implements OmsReply {}
 
-    /** {@code hasVersions} is whether the group has started {@link ConsumerList#RULES}. */
+    /** {@code hasVersions} is whether the group has started {@link ConsumerList#RULES}, and {@code mayKeepEnds} {@link ConsumerList#RULES_OF_ENDS}. */
     @Tag(80)
-    record Consumers(ConsumerList list, @Since(5) boolean hasVersions) implements OmsReply {}
+    record Consumers(ConsumerList list, @Since(5) boolean hasVersions, @Since(6) boolean mayKeepEnds) implements OmsReply {}
 
     /** The requests stream. Its present life began after {@code start}. See {@link Recorded}. */
     @Tag(200)

@@ -97,6 +97,38 @@ public final class BusMachine implements Machine {
         return all.withCursors(entry -> entry.isCursorCopied() && rules >= 4 ? entry.committedId() : none);
     }
 
+    /** The ends of the guests' streams that have grown since order management was last known to have them. */
+    public List<ConsumerList.End> uncopiedEnds() {
+        return !adopted.keepsEnds() ? List.of() : cursors.keySet().stream()
+                .filter(stream -> BusCall.isGuestStream(stream) && outboxes.named(stream).lastId() > usedThrough(stream).id())
+                .map(stream -> new ConsumerList.End(stream, publisherOf(stream), outboxes.named(stream).last()))
+                .toList();
+    }
+
+    /** Where a guest's stream ends, as order management knows. */
+    public Position usedThrough(String stream) {
+        return adopted.endOf(stream);
+    }
+
+    /** The last ID of a guest's stream that its publisher and its readers may be told. */
+    public long releasedId(String stream) {
+        return adopted.keepsEnds() ? usedThrough(stream).id() : Long.MAX_VALUE;
+    }
+
+    /** Whether this guest's stream once had later messages. It then takes none, until it has skipped their IDs. */
+    public boolean hasLostTail(String stream) {
+        return cursors.containsKey(stream) && outboxes.named(stream).lastId() < usedThrough(stream).id();
+    }
+
+    /** The consumers that have yet to commit a message that the bus holds. */
+    public List<String> awaitedOn(String stream) {
+        Outbox held = outboxes.named(stream);
+        return listed(stream).stream()
+                .filter(cursor -> Math.max(cursor.id(), held.trimmed().id()) < held.lastId())
+                .map(BusCall.Cursor::consumer)
+                .toList();
+    }
+
     private ConsumerList withAllCursors() {
         if (hasAdopted()) {
             return adopted.withCursors(
@@ -150,7 +182,7 @@ public final class BusMachine implements Machine {
         boolean shared = cursors.containsKey(stream)
                 && publisherOf(stream).isEmpty()
                 && outboxes.named(stream).lastId() > 0;
-        if (!shared && !owners.claimToPublish(stream, subject)) {
+        if (hasLostTail(stream) || (!shared && !owners.claimToPublish(stream, subject))) {
             return false;
         }
         consumersOf(stream);
@@ -178,6 +210,9 @@ public final class BusMachine implements Machine {
 
     @Override
     public boolean onBlock(String stream, Block block, long timeMs) {
+        if (!adopted.ends().isEmpty() && hasLostTail(stream)) {
+            return false;
+        }
         consumersOf(stream);
         if (block.after().id() == 0 && !BusCall.isGuestStream(stream)) {
             owners.release(stream);
@@ -266,6 +301,10 @@ public final class BusMachine implements Machine {
         }
         setAdopted(list.raisedTo(withAllCursors()));
         cursors.values().forEach(consumers -> consumers.keySet().removeIf(name -> !BusHolds.isHold(name)));
+        for (ConsumerList.End end : adopted.ends()) {
+            consumersOf(end.stream());
+            owners.recall(end.stream(), end.publisher());
+        }
         for (ConsumerList.Entry entry : adopted.entries()) {
             if (entry.retired()) {
                 continue;

@@ -31,6 +31,11 @@ final class StreamOwners {
         }
     }
 
+    /** There was room when it was first published. */
+    void recall(String stream, String publisher) {
+        restore(stream, publisher.isEmpty() ? "" : PUBLISHER + publisher);
+    }
+
     void release(String stream) {
         byStream.remove(stream);
     }

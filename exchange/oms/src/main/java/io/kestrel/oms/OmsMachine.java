@@ -373,7 +373,7 @@ public final class OmsMachine implements Machine {
             matching.states.onTick(timeMs);
         } else if (call instanceof OmsCall.KeepConsumers keep) {
             if (state.venue.hasRules4()) {
-                reply = state.busConsumers.keep(keep, state.venue.hasRules5());
+                reply = state.busConsumers.keep(keep, state.venue.hasRules5(), state.venue.hasRules6());
             }
         } else if (call instanceof OmsCall.RestrictBooks restrict) {
             matching.states.askIfRestricted(restrict.instrument(), restrict.command());

@@ -1,5 +1,10 @@
 package io.kestrel.cli;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.kestrel.operations.recovery.BusRepair;
+import io.kestrel.operations.Await;
+import io.kestrel.client.RangeUnavailableException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,30 +21,87 @@ import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The consumers of a publish key's stream, whose lost IDs go to new messages. */
+/** A publish key's stream and its consumers, when the bus loses messages that no sender refills. */
 class GuestConsumerTest {
     private static final String PRICES = "prices";
     private static final String BUS = "bus-1-a";
+    private static final String OMS = "oms-1-a";
 
+    @Test
+    void noIdOfALostTailOrALostBusGoesToANewMessage(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"));
+                Cluster cluster = start(local)) {
+            Disks disks = new Disks(local, dir);
+            GuestPublisher.publish(cluster, PRICES, 4, 1);
+            local.ok("register-consumer --stream prices risk");
+            Path older = disks.copyOf(BUS);
+            GuestPublisher.publish(cluster, PRICES, 10, 1);
+
+            disks.goBackUnnoticed(BUS, older);
+
+            assertThatThrownBy(() -> GuestPublisher.publish(cluster, PRICES, 15, 2))
+                    .hasMessageContaining("not_wanted");
+            assertThatThrownBy(() -> new BusRepair(cluster, line -> {}).run())
+                    .hasMessageContaining("risk has yet to commit");
+            try (var risk = StreamConsumer.open(cluster.bus(), PRICES, "risk")) {
+                assertThat(readThrough(risk, 4)).containsExactly(1L, 2L, 3L, 4L);
+                risk.commit(4);
+            }
+            assertThat(local.ok("repair-bus")).contains("prices: the bus has skipped IDs 5 to 10");
+            GuestPublisher.publish(cluster, PRICES, 12, 2);
+            assertThat(readAfterTheGap(local, cluster, 12)).containsExactly(11L, 12L);
+
+            disks.rebuild(BUS);
+            local.ok("repair-bus");
+            GuestPublisher.publish(cluster, PRICES, 13, 3);
+            assertThat(readAfterTheGap(local, cluster, 13)).containsExactly(13L);
+        }
+    }
+
+    @Test
+    void nobodyLearnsOfAnIdThatOnlyTheBusKnows(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"));
+                Cluster cluster = start(local)) {
+            GuestPublisher.publish(cluster, PRICES, 4, 1);
+            try (var risk = StreamConsumer.open(cluster.bus(), PRICES, "risk")) {
+                readThrough(risk, 4);
+                local.ok("stop " + OMS);
+
+                var confirmed = CompletableFuture.runAsync(() -> GuestPublisher.publish(cluster, PRICES, 6, 1));
+                assertThat(Await.until(
+                                TestCluster.PATIENCE,
+                                () -> describe(cluster).tail().id() == 6))
+                        .isTrue();
+                assertThat(risk.poll(Duration.ofSeconds(1))).isEmpty();
+                assertThat(confirmed).isNotDone();
+
+                local.ok("start " + OMS);
+                assertThat(readThrough(risk, 6)).containsExactly(5L, 6L);
+                assertThat(confirmed).succeedsWithin(TestCluster.PATIENCE);
+            }
+        }
+    }
+
+    /** Order management goes back too, so nothing knows of the lost IDs. */
     @Test
     void aLateCommitOfAGuestsLostMessagesDoesNotCoverTheNewOnes(@TempDir Path dir) throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
-            Layout layout = new Layout().port(local.port()).replicas(1).gateways(1);
-            Cluster.create(local.dir(), layout.instruments(1).accounts(2)).close();
-            local.ok("up");
             Disks disks = new Disks(local, dir);
-            try (Cluster cluster = local.open()) {
+            try (Cluster cluster = start(local)) {
                 GuestPublisher.publish(cluster, PRICES, 4, 1);
                 try (var risk = StreamConsumer.open(cluster.bus(), PRICES, "risk")) {
                     StreamConsumer.open(cluster.bus(), PRICES, "keeps-all").close();
                     readThrough(risk, 4);
                     risk.commit(2);
+                    Path olderOms = disks.copyOf(OMS);
                     Path older = disks.copyOf(BUS);
                     GuestPublisher.publish(cluster, PRICES, 10, 1);
                     readThrough(risk, 10);
                     risk.commit(8);
                     try (var idle = openAtTheTail(cluster)) {
+                        local.ok("stop " + OMS);
                         disks.goBackUnnoticed(BUS, older);
+                        disks.goBackUnnoticed(OMS, olderOms);
                         GuestPublisher.publish(cluster, PRICES, 15, 2);
 
                         var softly = new SoftAssertions();
@@ -62,6 +124,23 @@ class GuestConsumerTest {
                 }
                 assertThat(describe(cluster).consumers()).contains(new BusCall.Cursor("risk", 12));
             }
+        }
+    }
+
+    private static Cluster start(TestCluster local) throws IOException {
+        Layout layout = new Layout().port(local.port()).replicas(1).gateways(1);
+        Cluster.create(local.dir(), layout.instruments(1).accounts(2)).close();
+        local.ok("up");
+        return local.open();
+    }
+
+    private static List<Long> readAfterTheGap(TestCluster local, Cluster cluster, long id) {
+        try (var behind = StreamConsumer.open(cluster.bus(), PRICES, "risk")) {
+            assertThatThrownBy(() -> behind.poll(TestCluster.PATIENCE)).isInstanceOf(RangeUnavailableException.class);
+        }
+        local.ok("skip-consumer --stream prices risk");
+        try (var skipped = StreamConsumer.open(cluster.bus(), PRICES, "risk")) {
+            return readThrough(skipped, id);
         }
     }
 

@@ -352,7 +352,7 @@ public final class Node {
             } else if (message instanceof NodeMessage.Control control) {
                 requests.onControl(session, control, replica::control);
             } else if (message instanceof NodeMessage.Subscribe subscribe) {
-                feeds.onSubscribe(session, subscribe);
+                feeds.onSubscribe(session, subscribe, program.releasedIdOf(subscribe.stream()));
             } else if (message instanceof NodeMessage.SubscribeFor subscribe) {
                 // Only the bus has anything to relay.
                 feeds.onSubscribe(session, subscribe, new ResultRelay());

@@ -1,5 +1,6 @@
 package io.kestrel.stream.serve;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Block;
@@ -46,6 +47,7 @@ public final class Feed {
     private long gatheredPeriod;
     private long gatheredId;
     private boolean over;
+    private LongSupplier releasedId = () -> Long.MAX_VALUE;
     private int blockBytes = BLOCK_BYTES;
     private int windowBytes = NodeMessage.Subscribe.WINDOW_BYTES;
 
@@ -82,6 +84,12 @@ public final class Feed {
     public Feed inBulk() {
         blockBytes = PEERS_BLOCK_BYTES;
         windowBytes = PEERS_WINDOW_BYTES;
+        return this;
+    }
+
+    /** Later messages wait until that ID has risen. */
+    public Feed through(LongSupplier id) {
+        releasedId = id;
         return this;
     }
 
@@ -160,7 +168,7 @@ public final class Feed {
             end(NodeMessage.Absence.TRIMMED);
             return false;
         }
-        Block block = hasRoom() ? cursor.next(request.lastId(), blockBytes) : null;
+        Block block = hasRoom() ? cursor.next(Math.min(request.lastId(), releasedId.getAsLong()), blockBytes) : null;
         sentId = cursor.id();
         if (block != null && picked != null) {
             reader.accept(new NodeMessage.Picked(request.subscription(), pick(block)));

@@ -31,13 +31,16 @@ public final class BusConsumers {
                 .orElse(ConsumerList.NONE);
     }
 
-    public OmsReply keep(OmsCall.KeepConsumers call, boolean hasVersions) {
+    public OmsReply keep(OmsCall.KeepConsumers call, boolean hasVersions, boolean mayKeepEnds) {
+        if (call.list().keepsEnds() && !mayKeepEnds) {
+            return new OmsReply.Failed("keeping the ends of streams needs version 6 of the rules");
+        }
         ConsumerList before = of(call.busGroup());
         if (hasVersions && before.version() != call.replaces()) {
             return new OmsReply.Failed("the consumers have changed since this was sent");
         }
         ConsumerList list = before.version() == 0 ? call.list() : call.list().raisedTo(before);
-        store(new Bus(call.busGroup(), list), hasVersions ? ConsumerList.RULES : 1);
+        store(new Bus(call.busGroup(), list), mayKeepEnds ? ConsumerList.RULES_OF_ENDS : hasVersions ? ConsumerList.RULES : 1);
         return new OmsReply.Done(false);
     }
 

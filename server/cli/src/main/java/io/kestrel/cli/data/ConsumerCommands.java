@@ -149,7 +149,7 @@ public final class ConsumerCommands {
                 return;
             }
             // Its cursor holds the trim meanwhile, and a late copy of this cannot move it back.
-            send(cluster, new BusCall.Commit(stream, name, startId, held.registrationOf(name)));
+            send(cluster, new BusCall.Commit(stream, name, startId, held.registrationOf(name), held.trimmed()));
             System.out.println(name + " skips IDs " + (committedId + 1) + " to " + startId + ", and holds " + stream
                     + " after them");
         }

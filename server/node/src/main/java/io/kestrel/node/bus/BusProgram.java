@@ -1,5 +1,6 @@
 package io.kestrel.node.bus;
 
+import io.kestrel.protocol.Position;
 import io.kestrel.bus.BusMachine;
 import io.kestrel.client.Caller;
 import io.kestrel.config.ClusterConfig;
@@ -35,6 +36,7 @@ public final class BusProgram implements Program {
     private final LedgerCommits ledgerCommits = new LedgerCommits();
     private final Guests guests;
     private final GuestCommits guestCommits;
+    private final GuestEnds guestEnds;
     private @Nullable DiskDoubt doubt;
     private ConsumerCopy consumerCopy;
     private NewBus newBus;
@@ -44,6 +46,7 @@ public final class BusProgram implements Program {
         guests = new Guests(
                 node.adapter(), node.buffers(), node.config().tuning().streamBudgetBytes());
         guestCommits = new GuestCommits(node.adapter(), node.buffers(), node.proposer());
+        guestEnds = new GuestEnds(node.adapter());
         consumerCopy = consumerCopyOf(false, false);
         newBus = new NewBus(node, List.of(), null, consumerCopy);
     }
@@ -84,17 +87,44 @@ public final class BusProgram implements Program {
             node.feeds().onSubscribe(session, subscribe, relays.of(subscribe.stream()));
             return true;
         }
+        if (session.scope() == Scope.PUBLISH
+                && (message instanceof NodeMessage.Fence || message instanceof NodeMessage.Append)
+                && node.replica().isLeading() && !consumerCopy.knowsEnds()) {
+            // It dials again.
+            session.close();
+            return true;
+        }
         // By name, since the stream's group may have been added after this node read the cluster's file.
-        if (message instanceof NodeMessage.Skip skip && node.replica().isLeading() && !isForGuests(skip.stream())) {
-            node.proposer()
-                    .propose(
-                            new LogCommand.Skip(session.link.identity(), skip.stream(), skip.to()),
-                            session.whileLeading(
-                                    skip.call(),
-                                    applied -> session.send(new NodeMessage.Reply(skip.call(), Upkeep.NOTHING))));
+        if (message instanceof NodeMessage.Skip skip && node.replica().isLeading()) {
+            if (isForGuests(skip.stream())) {
+                skipLostTail(session, skip);
+            } else {
+                skipTo(skip.to(), session, skip);
+            }
             return true;
         }
         return false;
+    }
+
+    /** A skip drops all that is before it, and a guest's stream has no other copy. */
+    private void skipLostTail(CallerSession session, NodeMessage.Skip skip) {
+        BusMachine bus = (BusMachine) node.adapter().machine();
+        String stream = skip.stream();
+        if (!bus.hasLostTail(stream)) {
+            session.send(new NodeMessage.Reply(skip.call(), Upkeep.NOTHING));
+        } else if (bus.awaitedOn(stream).isEmpty()) {
+            Position used = bus.usedThrough(stream);
+            skipTo(skip.to().id() > used.id() ? skip.to() : used, session, skip);
+        } else {
+            session.send(new NodeMessage.Rejected(skip.call(), bus.awaitedOn(stream).get(0)
+                    + " has yet to commit the messages before the lost ones; let it catch up, or retire it"));
+        }
+    }
+
+    private void skipTo(Position position, CallerSession session, NodeMessage.Skip skip) {
+        node.proposer().propose(
+                new LogCommand.Skip(session.link.identity(), skip.stream(), position),
+                session.whileLeading(skip.call(), applied -> session.send(new NodeMessage.Reply(skip.call(), Upkeep.NOTHING))));
     }
 
     @Override
@@ -113,6 +143,7 @@ public final class BusProgram implements Program {
     public void lookAtMachine(long nowNs, boolean leading) {
         newBus.poll(nowNs);
         consumerCopy.poll(nowNs);
+        guestEnds.poll();
     }
 
     @Override
@@ -140,6 +171,7 @@ public final class BusProgram implements Program {
     @Override
     public void forget(CallerSession session) {
         guestCommits.forget(session);
+        guestEnds.forget(session);
         consumerCopy.forget(session);
     }
 
@@ -156,6 +188,21 @@ public final class BusProgram implements Program {
     @Override
     public boolean hasRoomForGuest(String stream, String subject) {
         return guests.hasRoom(stream, subject);
+    }
+
+    @Override
+    public void confirmToGuest(CallerSession session, NodeMessage.Tail tail) {
+        guestEnds.confirm(session, tail);
+    }
+
+    @Override
+    public LongSupplier releasedIdOf(String stream) {
+        return isForGuests(stream) ? () -> ((BusMachine) node.adapter().machine()).releasedId(stream) : Program.super.releasedIdOf(stream);
+    }
+
+    @Override
+    public List<String> alarms() {
+        return guestEnds.alarms();
     }
 
     @Override

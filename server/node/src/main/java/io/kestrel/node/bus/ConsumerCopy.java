@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a bus group's {@link ConsumerList} in step with the one in the first order-management group, since no sender would refill
  * it. A name changes there first, and the bus adopts the result. A cursor moves on the bus first, and is confirmed once it has been
- * copied. Whichever side has gone back is given the other's list.
+ * copied, as is a message of a guest's stream. Whichever side has gone back is given the other's list.
  */
 final class ConsumerCopy {
     private static final long LOOK_NS = 10_000_000;
@@ -58,6 +58,8 @@ final class ConsumerCopy {
     private @Nullable ConsumerList kept;
 
     private boolean omsHasVersions;
+    private boolean omsMayKeepEnds;
+    private boolean comparedInThisLead;
 
     /** The last held reply when the two lists were last the same. Cursors change only with such a reply. */
     private long comparedNumber = NONE;
@@ -102,6 +104,11 @@ final class ConsumerCopy {
         return recalled;
     }
 
+    /** Whether this leader knows which IDs the guests' streams have used. */
+    boolean knowsEnds() {
+        return !active || comparedInThisLead;
+    }
+
     /** Has a caller's command done, and sends the reply as soon as that may be. */
     void submit(CallerSession session, DirectBuffer command, Consumer<DirectBuffer> send) {
         BusCall call = active ? BusCall.CODEC.decode(command) : null;
@@ -140,6 +147,7 @@ final class ConsumerCopy {
     void onLeadChanged() {
         hangUp();
         kept = null;
+        comparedInThisLead = false;
         replies.onLeadChanged();
         busy = false;
         checkedNs = lookedNs - RECHECK_NS;
@@ -165,11 +173,12 @@ final class ConsumerCopy {
             return;
         }
         ConsumerList theirs = kept;
-        if (nowNs - checkedNs >= (recalled && theirs != null ? RECHECK_NS : RETRY_NS)) {
+        boolean awaitsRules = !omsMayKeepEnds && mayKeepEnds();
+        if (nowNs - checkedNs >= (recalled && theirs != null && !awaitsRules ? RECHECK_NS : RETRY_NS)) {
             checkedNs = nowNs;
             ask(caller, new OmsCall.GetConsumers(busGroup), this::onRead);
         } else if (theirs != null
-                && (comparedNumber != replies.lastNumber() || !waiting.isEmpty())
+                && (comparedNumber != replies.lastNumber() || !waiting.isEmpty() || mayStartEnds(theirs) || !bus().uncopiedEnds().isEmpty())
                 && hasAppliedEarlierTerms()) {
             step(caller, theirs);
         }
@@ -191,6 +200,7 @@ final class ConsumerCopy {
             checkedNs = platform.nanoTime();
             kept = read.list();
             omsHasVersions = read.hasVersions();
+            omsMayKeepEnds = read.mayKeepEnds();
             comparedNumber = NONE;
         }
     }
@@ -201,17 +211,21 @@ final class ConsumerCopy {
     }
 
     private void step(Caller caller, ConsumerList theirs) {
-        ConsumerList own = bus().list();
+        ConsumerList adopted = bus().list();
         long number = replies.lastNumber();
-        if (catchUp(own, theirs)) {
+        ConsumerList own = adopted.keepsEnds() ? adopted.reaching(bus().uncopiedEnds()) : adopted;
+        // The leader logs the ends that have been copied, which releases those messages on every member.
+        if (catchUp(replica.isLeading() ? adopted : own, theirs)) {
             return;
         }
         recalled = true;
-        if (!replica.isLeading() || (own.version() > 0 && !omsHasVersions)) {
+        if (!replica.isLeading() || (own.version() > 0 && !omsHasVersions) || (own.keepsEnds() && !omsMayKeepEnds)) {
             // A group that was restored from an earlier release's backup has yet to start its rules.
             kept = null;
         } else if (own.version() == 0 && omsHasVersions && mayAdopt()) {
             keep(caller, own.first(platform.epochMillis()), theirs, () -> {});
+        } else if (mayStartEnds(own)) {
+            keep(caller, own.reaching(List.of()), theirs, () -> {});
         } else if (changeIsNext && !waiting.isEmpty()) {
             changeIsNext = false;
             change(caller, waiting.getFirst(), own, theirs);
@@ -233,7 +247,7 @@ final class ConsumerCopy {
         if (missed.isEmpty()) {
             return false;
         }
-        if (replica.isLeading() && (theirs.version() == 0 || mayAdopt())) {
+        if (replica.isLeading() && (theirs.keepsEnds() ? mayKeepEnds() : theirs.version() == 0 || mayAdopt())) {
             missed.subList(0, missed.size() - 1).forEach(call -> log(call, answer -> {}));
             logAndWait(missed.get(missed.size() - 1), answer -> recalled = true);
         } else {
@@ -281,6 +295,7 @@ final class ConsumerCopy {
 
     private void onCopied(long number) {
         comparedNumber = number;
+        comparedInThisLead = true;
         changeIsNext = true;
         replies.releaseThrough(number);
     }
@@ -302,6 +317,14 @@ final class ConsumerCopy {
 
     private boolean mayAdopt() {
         return bus().rules().started() >= ConsumerList.RULES;
+    }
+
+    private boolean mayKeepEnds() {
+        return bus().rules().started() >= ConsumerList.RULES_OF_ENDS;
+    }
+
+    private boolean mayStartEnds(ConsumerList list) {
+        return list.version() > 0 && !list.keepsEnds() && omsMayKeepEnds && mayKeepEnds();
     }
 
     private BusMachine bus() {

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /**
- * Ties the consumers of guests' streams to the messages that they have read, since a bus that loses such messages gives their IDs to
+ * Ties the consumers of guests' streams to the messages that they have read, since IDs that order management has lost too go to
  * others. Old checksums are only in the buffers, so the leader checks a commit before it enters the log. That is enough, because what
  * has been committed cannot change during one lead.
  */

@@ -1,5 +1,6 @@
 package io.kestrel.node.common;
 
+import java.util.function.LongSupplier;
 import io.kestrel.client.Subscription;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.port.KeyShare;
@@ -40,10 +41,10 @@ public final class Feeds {
         this.segmentBytes = segmentBytes;
     }
 
-    public void onSubscribe(CallerSession session, NodeMessage.Subscribe request) {
+    public void onSubscribe(CallerSession session, NodeMessage.Subscribe request, LongSupplier releasedId) {
         open(session, request, buffer -> {
             Feed feed = new Feed(request, buffer, session::send);
-            add(session, session.scope() == Scope.NODE && !feed.follows() ? feed.inBulk() : feed);
+            add(session, session.scope() == Scope.NODE && !feed.follows() ? feed.inBulk() : feed.through(releasedId));
         });
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.node.common;
 
+import java.util.function.LongSupplier;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.routes.Routes;
@@ -84,6 +85,16 @@ public interface Program extends Routes.Router {
 
     default boolean hasRoomForGuest(String stream, String subject) {
         return false;
+    }
+
+    /** Tells a publish key where its stream ends, as soon as that may be. */
+    default void confirmToGuest(CallerSession session, NodeMessage.Tail tail) {
+        session.send(tail);
+    }
+
+    /** The last ID of a stream that an outside reader may be sent. */
+    default LongSupplier releasedIdOf(String stream) {
+        return () -> Long.MAX_VALUE;
     }
 
     /** Whether another group has said that a key is revoked. Any thread may ask. */

@@ -1,5 +1,8 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.protocol.Position;
+import io.kestrel.protocol.NodeStatus;
+import java.util.ArrayList;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.kafka.KafkaBus;
@@ -63,17 +66,11 @@ public final class BusRepair {
         new NewBuses(cluster).open();
         Map<String, String> failures = new LinkedHashMap<>();
         // Reading a whole topic can take long, so no stream's repair waits for that.
-        for (Step step : List.<Step>of(this::repair, this::vouchFor)) {
-            for (String stream : cluster.config().publishedStreams()) {
-                try {
-                    if (!failures.containsKey(stream)) {
-                        step.takeFor(stream);
-                    }
-                } catch (KestrelException e) {
-                    failures.put(stream, stream + ": " + e.getMessage());
-                }
-            }
+        take(this::repair, cluster.config().publishedStreams(), failures);
+        for (String bus : new Wiring(cluster.config()).ofKind("bus")) {
+            take(stream -> skipLostTail(bus, stream), guestsStreamsOn(bus), failures);
         }
+        take(this::vouchFor, cluster.config().publishedStreams(), failures);
         if (!failures.isEmpty()) {
             throw new KestrelException(String.join("\n", failures.values()));
         }
@@ -81,6 +78,37 @@ public final class BusRepair {
 
     private interface Step {
         void takeFor(String stream) throws IOException;
+    }
+
+    private static void take(Step step, List<String> streams, Map<String, String> failures) throws IOException {
+        for (String stream : streams) {
+            try {
+                if (!failures.containsKey(stream)) {
+                    step.takeFor(stream);
+                }
+            } catch (KestrelException e) {
+                failures.put(stream, stream + ": " + e.getMessage());
+            }
+        }
+    }
+
+    private List<String> guestsStreamsOn(String bus) throws IOException {
+        return statusOf(bus).outputs().stream().map(NodeStatus.Output::name).filter(BusCall::isGuestStream).toList();
+    }
+
+    /** The bus knows how far the stream had come, but a restore may have taken that back, so it also leaves earlier generations' IDs. */
+    private void skipLostTail(String bus, String stream) throws IOException {
+        var least = new Position(Generations.start(cluster.config().generation()), 0);
+        long heldId = Positions.of(statusOf(bus)).output(stream).last().id();
+        maintenance.askLeader(bus, leader -> leader.control(call -> new NodeMessage.Skip(call, stream, least), TIMEOUT));
+        long skippedId = Positions.of(statusOf(bus)).output(stream).trimmed().id();
+        if (skippedId > heldId) {
+            report.accept(stream + ": the bus has skipped " + Wiring.range(heldId, skippedId));
+        }
+    }
+
+    private NodeStatus statusOf(String bus) throws IOException {
+        return cluster.node(maintenance.leaderOf(bus).name()).status(TIMEOUT);
     }
 
     private void repair(String stream) throws IOException {
