@@ -59,7 +59,7 @@ public final class KafkaBus implements Bus {
         this.probe = new Probe(brokers);
         this.tables = new ConsumerTables(brokers, probe);
         this.calls = new Retries(brokers);
-        this.consumers = new ConsumerCalls(brokers, probe, calls, tables, senders);
+        this.consumers = new ConsumerCalls(calls, tables, senders);
         streams.forEach(stream -> landmarks.put(stream, new Landmarks()));
     }
 

@@ -153,6 +153,20 @@ class KafkaCursorTest extends KafkaScenario {
     }
 
     @Test
+    void aRefusedSkipMovesNoConsumerThatHasYetToCommit() {
+        publishAndStop(1, 100);
+        register("risk");
+        try (var stock = StockConsumer.open(kafka.bootstrap(), Map.of("group.id", settings.name("risk")))) {
+            stock.subscribe(List.of(topic));
+            assertThat(stock.poll(TIMEOUT).count()).isPositive();
+
+            assertThatThrownBy(() -> commit("risk", 50)).hasMessageContaining("has running members");
+
+            assertThat(cursorOf("risk")).isZero();
+        }
+    }
+
+    @Test
     void aStockConsumerIsSkippedToTheFirstMessageAfterAGapUnlessItIsRunning() {
         publishAndStop(1, 100);
         register("risk");

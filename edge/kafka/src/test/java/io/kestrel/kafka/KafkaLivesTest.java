@@ -68,6 +68,19 @@ class KafkaLivesTest extends KafkaScenario {
     }
 
     @Test
+    void aResetIntoAClosedTopicGivesTheGroupItsOffsetThere() {
+        register("risk");
+        publishAndStop(1, 100);
+        publish(node(2, 1).fence(), 200);
+        commit("risk", 150);
+
+        bus.reset(STREAM, "risk", 50, TIMEOUT);
+
+        assertThat(cursorOf("risk")).isEqualTo(50);
+        assertThat(StockConsumer.firstAfter(0, kafka.bootstrap(), topic, groupOf("risk")).offset()).isEqualTo(offsetOfId(51));
+    }
+
+    @Test
     void aStreamMovesOnceInALifeAndOnlyWithAMessage() {
         publishAndStop(1, 100);
         try (Leader idle = node(2, 1).fence()) {

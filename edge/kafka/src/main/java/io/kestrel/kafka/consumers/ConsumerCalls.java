@@ -22,16 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link io.kestrel.kafka.KafkaBus} does for the named consumers. Any thread may call it. */
 public final class ConsumerCalls {
-    private final Brokers brokers;
-    private final Probe probe;
     private final Retries calls;
     private final ConsumerTables tables;
     private final @Nullable SenderLog senders;
 
     public ConsumerCalls(
-            Brokers brokers, Probe probe, Retries calls, ConsumerTables tables, @Nullable SenderLog senders) {
-        this.brokers = brokers;
-        this.probe = probe;
+            Retries calls, ConsumerTables tables, @Nullable SenderLog senders) {
         this.calls = calls;
         this.tables = tables;
         this.senders = senders;
@@ -89,7 +85,7 @@ public final class ConsumerCalls {
     public BusCall.Cursors reset(String stream, String consumer, long afterId, Duration timeout) {
         Registry names = change(stream, timeout, registrar -> registrar.reset(consumer, afterId));
         return calls.retry(timeout, () -> {
-            tables.consumers.commit(stream, names.find(consumer).orElseThrow(), afterId, offsetAfter(stream, afterId));
+            tables.consumers.move(stream, names.find(consumer).orElseThrow(), afterId);
             return tables.consumers.describe(names);
         });
     }
@@ -118,8 +114,8 @@ public final class ConsumerCalls {
         List<BusCall.Cursor> cursors = new ArrayList<>(before.consumers());
         int index = names.names().indexOf(name);
         if (id > cursors.get(index).id()) {
-            // One who has read nothing is moving another, which may be a stock consumer and go by the offset.
-            tables.consumers.commit(stream, name, id, known.offsetAfter(id).orElseGet(() -> offsetAfter(stream, id)));
+            // One who has read nothing is moving another.
+            known.offsetAfter(id).ifPresentOrElse(offset -> tables.consumers.commit(stream, name, id, offset), () -> tables.consumers.move(stream, name, id));
             cursors.set(index, new BusCall.Cursor(name.consumer(), id));
         }
         return new BusCall.Cursors("", before.trimmed(), before.tail(), cursors, 0, before.holders());
@@ -172,10 +168,6 @@ public final class ConsumerCalls {
 
     private Registry cached(String stream) {
         return tables.cache.readOrOld(Registry.unseen(stream));
-    }
-
-    private long offsetAfter(String stream, long id) {
-        return probe.offsetOf(brokers.listing().recent().partition(stream), id + 1);
     }
 
     private static <T> T retriable(Supplier<T> callToSender) {

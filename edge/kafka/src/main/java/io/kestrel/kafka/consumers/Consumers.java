@@ -1,5 +1,6 @@
 package io.kestrel.kafka.consumers;
 
+import java.util.stream.Stream;
 import io.kestrel.client.KestrelException;
 import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.kafka.broker.TopicName;
@@ -101,8 +102,23 @@ public final class Consumers {
     /** The row comes first, so that {@link #follow} never finds an offset ahead of it to copy late. */
     void commit(String stream, Registry.Name name, long id, long nextOffset) {
         positions.put(stream, keyOf(name), CompactedTable.rowOf(id));
+        setOffset(partitionOf(stream), name, id, nextOffset);
+    }
+
+    /**
+     * For one who moves another, which may be a stock consumer. That goes by its offset, in whichever topic has its next message. The
+     * row comes last, since Kafka refuses the offsets while such a consumer runs.
+     */
+    void move(String stream, Registry.Name name, long id) {
+        Stream.of(seriesOf(stream).holderAfter(id), partitionOf(stream))
+                .distinct()
+                .forEach(topic -> setOffset(topic, name, id, probe.offsetOf(topic, id + 1)));
+        positions.put(stream, keyOf(name), CompactedTable.rowOf(id));
+    }
+
+    private void setOffset(TopicPartition partition, Registry.Name name, long id, long nextOffset) {
         try {
-            groups.commit(partitionOf(stream), keyOf(name), id, nextOffset);
+            groups.commit(partition, keyOf(name), id, nextOffset);
         } catch (UnknownMemberIdException running) {
             throw new KestrelException(
                     "Kafka's group " + brokers.settings().name(keyOf(name))

@@ -55,7 +55,7 @@ public record TopicSeries(Probe probe, List<TopicPartition> topics) {
     }
 
     /** The topic that has that message, or will. */
-    TopicPartition holderAfter(long id) {
+    public TopicPartition holderAfter(long id) {
         return topics.subList(0, topics.size() - 1).stream()
                 .filter(topic -> firstAfter(topic, id).isPresent())
                 .findFirst()
