@@ -73,6 +73,8 @@ public final class Gateway {
                         link,
                         new BinaryConnection(
                                 platform, sessions, scratch, link, polls.follow(), new HeldFrames(heldFrames)));
+            } else {
+                desk.onOpen(link);
             }
         }
 
@@ -95,6 +97,8 @@ public final class Gateway {
             BinaryConnection trader = traders.remove(link);
             if (trader != null) {
                 trader.onLinkClosed(cause);
+            } else {
+                desk.onClose(link, cause);
             }
         }
     }

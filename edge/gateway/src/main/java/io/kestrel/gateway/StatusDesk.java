@@ -1,5 +1,6 @@
 package io.kestrel.gateway;
 
+import io.kestrel.platform.Unread;
 import io.kestrel.platform.Allowance;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
@@ -30,6 +31,7 @@ public final class StatusDesk implements Link.Listener {
     private final Predicate<Identity> revoked;
     private final BooleanSupplier knowsRevocations;
     private final Map<Identity, Allowance> askers = new HashMap<>();
+    private final Unread unread = new Unread();
 
     /** An outside key gets no status unless {@code knowsRevocations} holds. {@code kind} names the process in refusals. */
     public StatusDesk(
@@ -51,17 +53,18 @@ public final class StatusDesk implements Link.Listener {
     }
 
     @Override
-    public void onOpen(Link link) {}
+    public void onOpen(Link link) { unread.onOpen(link); }
 
     @Override
     public void onFrame(Link link, DirectBuffer frame) {
         NodeMessage request = NodeMessage.CODEC.decode(frame);
         if (!Rights.BOOKS.include(link.identity().scope())
-                || link.queuedBytes() > UNREAD_STATUS_BYTES
                 || !(request instanceof NodeMessage.GetStatus
                         || request instanceof NodeMessage.GetCredentials
                         || request instanceof NodeMessage.GetRules)) {
             throw new MalformedException("a " + kind + " gives only its status, and only to a read, admin or node key");
+        } else if (unread.bytesOfHolder(link) > UNREAD_STATUS_BYTES) {
+            throw new MalformedException("this key has left too many answers unread at this " + kind);
         } else if (link.isAmong(revoked)) {
             refuse(link, NodeMessage.Rejected.REVOKED);
         } else if (link.identity().isOutside() && !knowsRevocations.getAsBoolean()) {
@@ -73,7 +76,7 @@ public final class StatusDesk implements Link.Listener {
     }
 
     @Override
-    public void onClose(Link link, String cause) {}
+    public void onClose(Link link, String cause) { unread.onClose(link); }
 
     private static void refuse(Link link, NodeMessage.Rejected refusal) {
         link.send(NodeMessage.CODEC.encode(refusal));

@@ -1,5 +1,6 @@
 package io.kestrel.ledger;
 
+import io.kestrel.platform.Unread;
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.database.Audit;
 import io.kestrel.ledger.database.Database;
@@ -35,6 +36,7 @@ final class LedgerPort implements Link.Listener {
     static final int MAX_REQUEST_BYTES = 1 << 10;
 
     private static final int MAX_QUEUED_BYTES = 1 << 20;
+    private static final int MAX_QUEUED_BYTES_A_KEY = 32 << 20;
     private static final int MAX_WAITING = 64;
     private static final int MAX_WAITING_A_KEY = 16;
 
@@ -48,6 +50,7 @@ final class LedgerPort implements Link.Listener {
     private record Unvetted(Link link, long call, LedgerCall query, long endNs) {}
 
     private final Deque<Unvetted> unvetted = new ArrayDeque<>();
+    private final Unread unread = new Unread();
     private final Platform platform;
     private final Ledger ledger;
     private final Ledger.Revocations revocations;
@@ -73,6 +76,7 @@ final class LedgerPort implements Link.Listener {
 
     @Override
     public void onOpen(Link link) {
+        unread.onOpen(link);
         if (!Rights.CALLERS.include(link.identity().scope())) {
             link.close();
         }
@@ -106,7 +110,7 @@ final class LedgerPort implements Link.Listener {
     }
 
     @Override
-    public void onClose(Link link, String cause) {}
+    public void onClose(Link link, String cause) { unread.onClose(link); }
 
     private void onCall(Link link, NodeMessage.Call call) {
         if (!Rights.RECORD.include(link.identity().scope())) {
@@ -189,8 +193,8 @@ final class LedgerPort implements Link.Listener {
         return new Answer(body, false);
     }
 
-    private static void send(Link link, NodeMessage message) {
-        if (link.queuedBytes() > MAX_QUEUED_BYTES) {
+    private void send(Link link, NodeMessage message) {
+        if (link.queuedBytes() > MAX_QUEUED_BYTES || unread.bytesOfHolder(link) > MAX_QUEUED_BYTES_A_KEY) {
             link.close();
         } else {
             link.send(NodeMessage.CODEC.encode(message));
