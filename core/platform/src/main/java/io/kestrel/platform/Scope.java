@@ -34,7 +34,7 @@ public enum Scope {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    /** Whether its work is the cluster's own, which is not held to a share and goes on while revocations are unknown. */
+    /** Whether its work is the cluster's own, which is not held to a share. */
     public boolean isInside() {
         return this == NODE || this == GATEWAY || this == LEDGER || this == FEED;
     }

@@ -1,5 +1,6 @@
 package io.kestrel.simulator;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,6 +109,21 @@ class OutsideKeysTest {
         assertThat(ask(follower, LEAVER, OutsideKeysTest::read)).contains("cannot tell");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"GATEWAY", "LEDGER"})
+    void aReplicaThatIsCutOffSendsNoMessageToAProcessThatMayBeRevoked(Scope scope) {
+        Identity process = new Identity(scope, "broken-into", 1);
+        SimReplica replica = scenario.peersOf(scenario.awaitLeader("oms-1")).get(0);
+        String stream = scope == Scope.GATEWAY ? "reports-1" : "requests-1";
+        scenario.waitSeconds(1);
+        assertThat(ask(replica, process, node -> read(node, stream))).isEqualTo(SERVED);
+
+        scenario.isolateFromPeers(replica);
+        scenario.waitSeconds(3);
+
+        assertThat(ask(replica, process, node -> read(node, stream))).isNotEqualTo(SERVED);
+    }
+
     @Test
     void aReplicaThatIsCutOffTellsAKeyThatWasRevokedSinceNotEvenItsStatus() {
         scenario.isolateFromPeers(follower);
@@ -210,8 +226,10 @@ class OutsideKeysTest {
         return node.control(call -> new NodeMessage.ReadSnapshot(call, 0), PATIENCE);
     }
 
-    private static CompletableFuture<?> read(NodeConnection node) {
-        return node.read("results-1", 0, 1, PATIENCE, block -> {});
+    private static CompletableFuture<?> read(NodeConnection node) { return read(node, "results-1"); }
+
+    private static CompletableFuture<?> read(NodeConnection node, String stream) {
+        return node.read(stream, 0, 1, PATIENCE, block -> {});
     }
 
     private static CompletableFuture<?> rehearse(NodeConnection node) {

@@ -113,7 +113,7 @@ public final class Feeds {
         long number = request.subscription();
         MessageBuffer buffer = buffers.find(request.stream());
         // Whatever a buffer holds is committed, so peers may repair from a node that is itself recovering.
-        boolean repair = session.scope().isInside() && request.lastId() != Long.MAX_VALUE;
+        boolean repair = session.scope() == Scope.NODE && request.lastId() != Long.MAX_VALUE;
         if (request.afterId() < 0 || request.lastId() < request.afterId()) {
             session.send(new NodeMessage.Rejected(number, "the range ends before it starts"));
         } else if (session.feeds.size() + session.accountFeeds.size() >= MAX_A_LINK) {
@@ -164,11 +164,11 @@ public final class Feeds {
         replica.setHasReaders(!readers.isEmpty());
         // A peer that repairs its buffers is served even so, since it may be the one that has to decide.
         boolean disputed = replica.isDisputed();
-        boolean more = sorter != null && !disputed && sortReports(sorter, nowNs);
+        boolean more = sorter != null && !disputed && revocations.areKnown() && sortReports(sorter, nowNs);
         // By index, since an iterator would be garbage at every turn.
         for (int i = 0; i < readers.size(); i++) {
             CallerSession session = readers.get(i);
-            boolean served = session.scope().isInside() || revocations.areKnownFor(session.link.identity());
+            boolean served = session.scope() == Scope.NODE || revocations.areKnownFor(session.link.identity(), platform.nanoTime());
             for (int j = 0; served && j < session.feeds.size(); j++) {
                 Feed feed = session.feeds.get(j);
                 if (session.scope().isInside()) {

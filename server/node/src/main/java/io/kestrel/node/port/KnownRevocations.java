@@ -1,5 +1,6 @@
 package io.kestrel.node.port;
 
+import io.kestrel.platform.Scope;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
@@ -68,7 +69,7 @@ public final class KnownRevocations {
     }
 
     /** The opposite, as of this instant. */
-    boolean areKnown() {
+    public boolean areKnown() {
         return isCurrent(platform.nanoTime());
     }
 
@@ -77,13 +78,9 @@ public final class KnownRevocations {
         return alone;
     }
 
-    /** Whether this node would know if the key's revocation had succeeded by now. */
-    public boolean areKnownFor(Identity key) {
-        return areKnownFor(key, platform.nanoTime());
-    }
-
-    private boolean areKnownFor(Identity key, long timeNs) {
-        return !key.isOutside() || isCurrent(timeNs);
+    /** Whether this node would know if the key's revocation had succeeded by then. None binds a holder of the cluster's secret. */
+    public boolean areKnownFor(Identity key, long timeNs) {
+        return key.scope() == Scope.NODE || isCurrent(timeNs) || key.equals(Identity.RECOVERY);
     }
 
     /** Whether a message that came at this time cannot be served yet. Those that tell or change nothing of the venue always can. */

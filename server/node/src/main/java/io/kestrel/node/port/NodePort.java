@@ -129,7 +129,9 @@ public final class NodePort implements Link.Listener {
         if (oldCallers.refuses(session, message)) {
             return;
         }
-        if (session.scope().isInside() || !revocations.holdsUp(session.link.identity(), message, arrivedNs)) {
+        // The cluster's own work is never held back here. Its subscriptions wait where they are served.
+        boolean passes = session.scope().isInside() && !(revocations.isAlone() && message instanceof NodeMessage.Subscribe);
+        if (passes || !revocations.holdsUp(session.link.identity(), message, arrivedNs)) {
             listener.onMessage(session, message);
         } else if (!revocations.isAlone()) {
             session.holdBack(frame, kept -> handle(session, kept, arrivedNs));
