@@ -11,7 +11,8 @@ public final class Unread {
     private final Map<Identity, Set<Link>> byHolder = new HashMap<>();
 
     public void onOpen(Link link) {
-        byHolder.computeIfAbsent(holderOf(link), unused -> Collections.newSetFromMap(new IdentityHashMap<>())).add(link);
+        byHolder.computeIfAbsent(holderOf(link), unused -> Collections.newSetFromMap(new IdentityHashMap<>()))
+                .add(link);
     }
 
     public void onClose(Link link) {
@@ -20,7 +21,9 @@ public final class Unread {
     }
 
     public long bytesOfHolder(Link link) {
-        return byHolder.getOrDefault(holderOf(link), Set.of()).stream().mapToLong(Link::queuedBytes).sum();
+        return byHolder.getOrDefault(holderOf(link), Set.of()).stream()
+                .mapToLong(Link::queuedBytes)
+                .sum();
     }
 
     private static Identity holderOf(Link link) {

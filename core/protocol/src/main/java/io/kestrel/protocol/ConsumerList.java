@@ -1,12 +1,12 @@
 package io.kestrel.protocol;
 
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The consumers on one group of the built-in bus. {@code oms-1} owns the list, and the bus adopts each version whole. Only the
@@ -21,7 +21,9 @@ import java.util.function.ToLongFunction;
 public record ConsumerList(
         List<Entry> entries,
         @Since(5) long version,
-        @Since(5) long forgottenThrough, @Since(6) boolean keepsEnds, @Since(6) List<End> ends) {
+        @Since(5) long forgottenThrough,
+        @Since(6) boolean keepsEnds,
+        @Since(6) List<End> ends) {
     /** The version of the rules from which a list has a version. */
     public static final int RULES = 5;
 
@@ -89,14 +91,19 @@ public record ConsumerList(
     }
 
     public Position endOf(String stream) {
-        return ends.stream().filter(end -> end.stream.equals(stream)).map(End::last).findFirst().orElse(Position.START);
+        return ends.stream()
+                .filter(end -> end.stream.equals(stream))
+                .map(End::last)
+                .findFirst()
+                .orElse(Position.START);
     }
 
     /** This list, keeping ends, with the later of each stream's. */
     public ConsumerList reaching(List<End> others) {
         Map<String, End> latest = new TreeMap<>();
         Stream.concat(ends.stream(), others.stream())
-                .forEach(end -> latest.merge(end.stream, end, (own, other) -> other.last.id() > own.last.id() ? other : own));
+                .forEach(end ->
+                        latest.merge(end.stream, end, (own, other) -> other.last.id() > own.last.id() ? other : own));
         return new ConsumerList(entries, version, forgottenThrough, true, List.copyOf(latest.values()));
     }
 
@@ -112,7 +119,10 @@ public record ConsumerList(
                 entries.stream()
                         .map(entry -> entry.retired ? entry : entry.at(cursorOf.applyAsLong(entry)))
                         .toList(),
-version, forgottenThrough, keepsEnds, ends);
+                version,
+                forgottenThrough,
+                keepsEnds,
+                ends);
     }
 
     /** This list, with the other's later ends, and each cursor that is higher there for the same registration. */

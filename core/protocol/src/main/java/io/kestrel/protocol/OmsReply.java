@@ -213,7 +213,10 @@ public sealed interface OmsReply {
 
     /** {@code hasVersions} is whether the group has started {@link ConsumerList#RULES}, and {@code mayKeepEnds} {@link ConsumerList#RULES_OF_ENDS}. */
     @Tag(80)
-    record Consumers(ConsumerList list, @Since(5) boolean hasVersions, @Since(6) boolean mayKeepEnds) implements OmsReply {}
+    record Consumers(
+            ConsumerList list,
+            @Since(5) boolean hasVersions,
+            @Since(6) boolean mayKeepEnds) implements OmsReply {}
 
     /** The requests stream. Its present life began after {@code start}. See {@link Recorded}. */
     @Tag(200)

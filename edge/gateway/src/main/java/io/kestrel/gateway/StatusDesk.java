@@ -1,11 +1,11 @@
 package io.kestrel.gateway;
 
-import io.kestrel.platform.Unread;
 import io.kestrel.platform.Allowance;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Unread;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Rights;
@@ -53,7 +53,9 @@ public final class StatusDesk implements Link.Listener {
     }
 
     @Override
-    public void onOpen(Link link) { unread.onOpen(link); }
+    public void onOpen(Link link) {
+        unread.onOpen(link);
+    }
 
     @Override
     public void onFrame(Link link, DirectBuffer frame) {
@@ -76,7 +78,9 @@ public final class StatusDesk implements Link.Listener {
     }
 
     @Override
-    public void onClose(Link link, String cause) { unread.onClose(link); }
+    public void onClose(Link link, String cause) {
+        unread.onClose(link);
+    }
 
     private static void refuse(Link link, NodeMessage.Rejected refusal) {
         link.send(NodeMessage.CODEC.encode(refusal));

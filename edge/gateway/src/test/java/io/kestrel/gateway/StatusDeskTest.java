@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 class StatusDeskTest {
     private final AtomicLong nowNs = new AtomicLong();
     private final Platform clock = (Platform) Proxy.newProxyInstance(
-            Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (self, method, arguments) -> nowNs.addAndGet(2_000_000));
+            Platform.class.getClassLoader(),
+            new Class<?>[] {Platform.class},
+            (self, method, arguments) -> nowNs.addAndGet(2_000_000));
     private final StatusDesk desk = new StatusDesk(
             clock, "gateway", () -> StatusDesk.serving("gateway-1", "", List.of()), key -> false, () -> true);
 

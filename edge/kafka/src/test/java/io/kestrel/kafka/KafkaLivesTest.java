@@ -77,7 +77,9 @@ class KafkaLivesTest extends KafkaScenario {
         bus.reset(STREAM, "risk", 50, TIMEOUT);
 
         assertThat(cursorOf("risk")).isEqualTo(50);
-        assertThat(StockConsumer.firstAfter(0, kafka.bootstrap(), topic, groupOf("risk")).offset()).isEqualTo(offsetOfId(51));
+        assertThat(StockConsumer.firstAfter(0, kafka.bootstrap(), topic, groupOf("risk"))
+                        .offset())
+                .isEqualTo(offsetOfId(51));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.kestrel.ledger;
 
-import io.kestrel.platform.Unread;
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.database.Audit;
 import io.kestrel.ledger.database.Database;
@@ -12,6 +11,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Unread;
 import io.kestrel.platform.Worker;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.NodeMessage;
@@ -110,7 +110,9 @@ final class LedgerPort implements Link.Listener {
     }
 
     @Override
-    public void onClose(Link link, String cause) { unread.onClose(link); }
+    public void onClose(Link link, String cause) {
+        unread.onClose(link);
+    }
 
     private void onCall(Link link, NodeMessage.Call call) {
         if (!Rights.RECORD.include(link.identity().scope())) {

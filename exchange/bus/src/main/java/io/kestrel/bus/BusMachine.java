@@ -99,10 +99,17 @@ public final class BusMachine implements Machine {
 
     /** The ends of the guests' streams that have grown since order management was last known to have them. */
     public List<ConsumerList.End> uncopiedEnds() {
-        return !adopted.keepsEnds() ? List.of() : cursors.keySet().stream()
-                .filter(stream -> BusCall.isGuestStream(stream) && outboxes.named(stream).lastId() > usedThrough(stream).id())
-                .map(stream -> new ConsumerList.End(stream, publisherOf(stream), outboxes.named(stream).last()))
-                .toList();
+        return !adopted.keepsEnds()
+                ? List.of()
+                : cursors.keySet().stream()
+                        .filter(stream -> BusCall.isGuestStream(stream)
+                                && outboxes.named(stream).lastId()
+                                        > usedThrough(stream).id())
+                        .map(stream -> new ConsumerList.End(
+                                stream,
+                                publisherOf(stream),
+                                outboxes.named(stream).last()))
+                        .toList();
     }
 
     /** Where a guest's stream ends, as order management knows. */
@@ -117,7 +124,8 @@ public final class BusMachine implements Machine {
 
     /** Whether this guest's stream once had later messages. It then takes none, until it has skipped their IDs. */
     public boolean hasLostTail(String stream) {
-        return cursors.containsKey(stream) && outboxes.named(stream).lastId() < usedThrough(stream).id();
+        return cursors.containsKey(stream)
+                && outboxes.named(stream).lastId() < usedThrough(stream).id();
     }
 
     /** The consumers that have yet to commit a message that the bus holds. */

@@ -116,7 +116,8 @@ final class Queries {
                             state.fixSessions.writersLastRequest(get.account()))
                     : unknown(get.account());
         } else if (query instanceof OmsCall.GetConsumers get) {
-            return new OmsReply.Consumers(state.busConsumers.of(get.busGroup()), state.venue.hasRules5(), state.venue.hasRules6());
+            return new OmsReply.Consumers(
+                    state.busConsumers.of(get.busGroup()), state.venue.hasRules5(), state.venue.hasRules6());
         } else if (query instanceof OmsCall.GetCapacities) {
             return new Occupancy(state).describe(treasury.recordBytes());
         } else if (query instanceof OmsCall.GetAccounts get) {

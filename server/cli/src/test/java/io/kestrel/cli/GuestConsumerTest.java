@@ -1,23 +1,23 @@
 package io.kestrel.cli;
 
-import io.kestrel.testkit.KnownBug;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.kestrel.operations.recovery.BusRepair;
-import io.kestrel.operations.Await;
-import io.kestrel.client.RangeUnavailableException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Message;
+import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.client.StreamConsumer;
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
+import io.kestrel.operations.recovery.BusRepair;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,7 +74,8 @@ class GuestConsumerTest {
                                 () -> describe(cluster).tail().id() == 6))
                         .isTrue();
                 assertThat(risk.poll(Duration.ofSeconds(1))).isEmpty();
-                KnownBug.expectFailure("D30", "not to be done", () -> assertThat(confirmed).isNotDone());
+                KnownBug.expectFailure(
+                        "D30", "not to be done", () -> assertThat(confirmed).isNotDone());
 
                 local.ok("start " + OMS);
                 assertThat(readThrough(risk, 6)).containsExactly(5L, 6L);

@@ -1,6 +1,5 @@
 package io.kestrel.simulator;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +27,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a replica does for a key that it should refuse. */
@@ -226,7 +226,9 @@ class OutsideKeysTest {
         return node.control(call -> new NodeMessage.ReadSnapshot(call, 0), PATIENCE);
     }
 
-    private static CompletableFuture<?> read(NodeConnection node) { return read(node, "results-1"); }
+    private static CompletableFuture<?> read(NodeConnection node) {
+        return read(node, "results-1");
+    }
 
     private static CompletableFuture<?> read(NodeConnection node, String stream) {
         return node.read(stream, 0, 1, PATIENCE, block -> {});

@@ -135,7 +135,8 @@ public final class Keys implements KeyCheck {
     private Key keyOf(Claim claim) {
         byte[] secret = secrets.get(claim.tag);
         if (secret == null) {
-            throw new MalformedException("other cluster: the key is from the secret " + claim.tag + ", which is another cluster's or has been retired here; the one in use is " + tag);
+            throw new MalformedException("other cluster: the key is from the secret " + claim.tag
+                    + ", which is another cluster's or has been retired here; the one in use is " + tag);
         }
         return new Key(claim.identity, claim.tag + ":" + derive(secret, prefixOf(claim.identity) + claim.tag));
     }

@@ -42,7 +42,9 @@ class HandshakeTest {
     @Test
     void aKeyOfAnotherClusterIsToldSo() {
         Key foreign = new Keys(Keys.newClusterSecret()).issue(TRADER.identity());
-        assertThat(net.connect(foreign).awaitClose()).startsWith("refused: other cluster").contains("or has been retired here");
+        assertThat(net.connect(foreign).awaitClose())
+                .startsWith("refused: other cluster")
+                .contains("or has been retired here");
         assertThat(server.heardNothing()).isTrue();
     }
 

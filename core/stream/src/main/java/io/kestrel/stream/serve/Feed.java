@@ -1,6 +1,5 @@
 package io.kestrel.stream.serve;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Block;
@@ -10,6 +9,7 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.stream.buffer.Cursor;
 import io.kestrel.stream.buffer.MessageBuffer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one subscription from a buffer: every message of the range in order, or else an explicit error. */

@@ -1,10 +1,8 @@
 package io.kestrel.kafka.consumers;
 
 import io.kestrel.client.KestrelException;
-import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.kafka.broker.Retries;
 import io.kestrel.kafka.topic.Landmarks;
-import io.kestrel.kafka.topic.Probe;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.stream.Registry;
 import java.time.Duration;
@@ -26,8 +24,7 @@ public final class ConsumerCalls {
     private final ConsumerTables tables;
     private final @Nullable SenderLog senders;
 
-    public ConsumerCalls(
-            Retries calls, ConsumerTables tables, @Nullable SenderLog senders) {
+    public ConsumerCalls(Retries calls, ConsumerTables tables, @Nullable SenderLog senders) {
         this.calls = calls;
         this.tables = tables;
         this.senders = senders;
@@ -115,7 +112,10 @@ public final class ConsumerCalls {
         int index = names.names().indexOf(name);
         if (id > cursors.get(index).id()) {
             // One who has read nothing is moving another.
-            known.offsetAfter(id).ifPresentOrElse(offset -> tables.consumers.commit(stream, name, id, offset), () -> tables.consumers.move(stream, name, id));
+            known.offsetAfter(id)
+                    .ifPresentOrElse(
+                            offset -> tables.consumers.commit(stream, name, id, offset),
+                            () -> tables.consumers.move(stream, name, id));
             cursors.set(index, new BusCall.Cursor(name.consumer(), id));
         }
         return new BusCall.Cursors("", before.trimmed(), before.tail(), cursors, 0, before.holders());

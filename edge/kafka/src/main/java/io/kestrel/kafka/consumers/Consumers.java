@@ -1,6 +1,5 @@
 package io.kestrel.kafka.consumers;
 
-import java.util.stream.Stream;
 import io.kestrel.client.KestrelException;
 import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.kafka.broker.TopicName;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownMemberIdException;

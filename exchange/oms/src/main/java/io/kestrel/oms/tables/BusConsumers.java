@@ -40,7 +40,9 @@ public final class BusConsumers {
             return new OmsReply.Failed("the consumers have changed since this was sent");
         }
         ConsumerList list = before.version() == 0 ? call.list() : call.list().raisedTo(before);
-        store(new Bus(call.busGroup(), list), mayKeepEnds ? ConsumerList.RULES_OF_ENDS : hasVersions ? ConsumerList.RULES : 1);
+        store(
+                new Bus(call.busGroup(), list),
+                mayKeepEnds ? ConsumerList.RULES_OF_ENDS : hasVersions ? ConsumerList.RULES : 1);
         return new OmsReply.Done(false);
     }
 

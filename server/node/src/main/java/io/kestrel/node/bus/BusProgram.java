@@ -1,6 +1,5 @@
 package io.kestrel.node.bus;
 
-import io.kestrel.protocol.Position;
 import io.kestrel.bus.BusMachine;
 import io.kestrel.client.Caller;
 import io.kestrel.config.ClusterConfig;
@@ -14,6 +13,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.raft.Lag;
 import io.kestrel.stream.LogCommand;
@@ -89,7 +89,8 @@ public final class BusProgram implements Program {
         }
         if (session.scope() == Scope.PUBLISH
                 && (message instanceof NodeMessage.Fence || message instanceof NodeMessage.Append)
-                && node.replica().isLeading() && !consumerCopy.knowsEnds()) {
+                && node.replica().isLeading()
+                && !consumerCopy.knowsEnds()) {
             // It dials again.
             session.close();
             return true;
@@ -116,15 +117,20 @@ public final class BusProgram implements Program {
             Position used = bus.usedThrough(stream);
             skipTo(skip.to().id() > used.id() ? skip.to() : used, session, skip);
         } else {
-            session.send(new NodeMessage.Rejected(skip.call(), bus.awaitedOn(stream).get(0)
-                    + " has yet to commit the messages before the lost ones; let it catch up, or retire it"));
+            session.send(new NodeMessage.Rejected(
+                    skip.call(),
+                    bus.awaitedOn(stream).get(0)
+                            + " has yet to commit the messages before the lost ones; let it catch up, or retire it"));
         }
     }
 
     private void skipTo(Position position, CallerSession session, NodeMessage.Skip skip) {
-        node.proposer().propose(
-                new LogCommand.Skip(session.link.identity(), skip.stream(), position),
-                session.whileLeading(skip.call(), applied -> session.send(new NodeMessage.Reply(skip.call(), Upkeep.NOTHING))));
+        node.proposer()
+                .propose(
+                        new LogCommand.Skip(session.link.identity(), skip.stream(), position),
+                        session.whileLeading(
+                                skip.call(),
+                                applied -> session.send(new NodeMessage.Reply(skip.call(), Upkeep.NOTHING))));
     }
 
     @Override
@@ -197,7 +203,9 @@ public final class BusProgram implements Program {
 
     @Override
     public LongSupplier releasedIdOf(String stream) {
-        return isForGuests(stream) ? () -> ((BusMachine) node.adapter().machine()).releasedId(stream) : Program.super.releasedIdOf(stream);
+        return isForGuests(stream)
+                ? () -> ((BusMachine) node.adapter().machine()).releasedId(stream)
+                : Program.super.releasedIdOf(stream);
     }
 
     @Override

@@ -178,7 +178,10 @@ final class ConsumerCopy {
             checkedNs = nowNs;
             ask(caller, new OmsCall.GetConsumers(busGroup), this::onRead);
         } else if (theirs != null
-                && (comparedNumber != replies.lastNumber() || !waiting.isEmpty() || mayStartEnds(theirs) || !bus().uncopiedEnds().isEmpty())
+                && (comparedNumber != replies.lastNumber()
+                        || !waiting.isEmpty()
+                        || mayStartEnds(theirs)
+                        || !bus().uncopiedEnds().isEmpty())
                 && hasAppliedEarlierTerms()) {
             step(caller, theirs);
         }

@@ -25,7 +25,8 @@ final class GuestEnds {
 
     void confirm(CallerSession session, NodeMessage.Tail tail) {
         if (!session.isClosed()) {
-            Deque<NodeMessage.Tail> tails = held.computeIfAbsent(new Publisher(session, tail.stream()), unused -> new ArrayDeque<>());
+            Deque<NodeMessage.Tail> tails =
+                    held.computeIfAbsent(new Publisher(session, tail.stream()), unused -> new ArrayDeque<>());
             if (tails.size() == 2) {
                 tails.removeLast();
             }
@@ -53,8 +54,8 @@ final class GuestEnds {
     List<String> alarms() {
         return bus().streams().stream()
                 .filter(bus()::hasLostTail)
-                .map(stream -> "the bus has lost messages of " + stream + " through ID " + bus().usedThrough(stream).id()
-                        + ", so it refuses that stream's publisher; run repair-bus")
+                .map(stream -> "the bus has lost messages of " + stream + " through ID "
+                        + bus().usedThrough(stream).id() + ", so it refuses that stream's publisher; run repair-bus")
                 .toList();
     }
 

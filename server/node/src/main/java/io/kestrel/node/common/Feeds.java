@@ -1,6 +1,5 @@
 package io.kestrel.node.common;
 
-import java.util.function.LongSupplier;
 import io.kestrel.client.Subscription;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.port.KeyShare;
@@ -19,6 +18,7 @@ import io.kestrel.stream.serve.ResultRelay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The subscriptions that a node serves. */
@@ -168,7 +168,8 @@ public final class Feeds {
         // By index, since an iterator would be garbage at every turn.
         for (int i = 0; i < readers.size(); i++) {
             CallerSession session = readers.get(i);
-            boolean served = session.scope() == Scope.NODE || revocations.areKnownFor(session.link.identity(), platform.nanoTime());
+            boolean served = session.scope() == Scope.NODE
+                    || revocations.areKnownFor(session.link.identity(), platform.nanoTime());
             for (int j = 0; served && j < session.feeds.size(); j++) {
                 Feed feed = session.feeds.get(j);
                 if (session.scope().isInside()) {

@@ -1,6 +1,5 @@
 package io.kestrel.node.common;
 
-import java.util.function.LongSupplier;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.routes.Routes;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 
 /**

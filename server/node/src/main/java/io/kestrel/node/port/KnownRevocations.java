@@ -1,9 +1,9 @@
 package io.kestrel.node.port;
 
-import io.kestrel.platform.Scope;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.replication.raft.Lag;

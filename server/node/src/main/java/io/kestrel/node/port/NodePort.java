@@ -130,7 +130,8 @@ public final class NodePort implements Link.Listener {
             return;
         }
         // The cluster's own work is never held back here. Its subscriptions wait where they are served.
-        boolean passes = session.scope().isInside() && !(revocations.isAlone() && message instanceof NodeMessage.Subscribe);
+        boolean passes =
+                session.scope().isInside() && !(revocations.isAlone() && message instanceof NodeMessage.Subscribe);
         if (passes || !revocations.holdsUp(session.link.identity(), message, arrivedNs)) {
             listener.onMessage(session, message);
         } else if (!revocations.isAlone()) {

@@ -1,8 +1,5 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.protocol.Position;
-import io.kestrel.protocol.NodeStatus;
-import java.util.ArrayList;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.kafka.KafkaBus;
@@ -17,6 +14,8 @@ import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.BusHolds;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Rules;
 import io.kestrel.stream.Bookmarks;
 import io.kestrel.stream.Positions;
@@ -93,14 +92,18 @@ public final class BusRepair {
     }
 
     private List<String> guestsStreamsOn(String bus) throws IOException {
-        return statusOf(bus).outputs().stream().map(NodeStatus.Output::name).filter(BusCall::isGuestStream).toList();
+        return statusOf(bus).outputs().stream()
+                .map(NodeStatus.Output::name)
+                .filter(BusCall::isGuestStream)
+                .toList();
     }
 
     /** The bus knows how far the stream had come, but a restore may have taken that back, so it also leaves earlier generations' IDs. */
     private void skipLostTail(String bus, String stream) throws IOException {
         var least = new Position(Generations.start(cluster.config().generation()), 0);
         long heldId = Positions.of(statusOf(bus)).output(stream).last().id();
-        maintenance.askLeader(bus, leader -> leader.control(call -> new NodeMessage.Skip(call, stream, least), TIMEOUT));
+        maintenance.askLeader(
+                bus, leader -> leader.control(call -> new NodeMessage.Skip(call, stream, least), TIMEOUT));
         long skippedId = Positions.of(statusOf(bus)).output(stream).trimmed().id();
         if (skippedId > heldId) {
             report.accept(stream + ": the bus has skipped " + Wiring.range(heldId, skippedId));
