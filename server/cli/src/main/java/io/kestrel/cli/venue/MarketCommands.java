@@ -62,7 +62,7 @@ public final class MarketCommands {
                     reference,
                     new BigDecimal(listing.instrument().tick()));
             if (bps != 0 && ticks == 0) {
-                new LastPrices(cluster).seed();
+                new LastPrices(cluster).seedFor(listing.instrument());
             }
             cluster.venue().changeEverywhere(new OmsChange.SetBand(instrument, bps, ticks));
             return bps == 0
@@ -161,7 +161,7 @@ public final class MarketCommands {
 
         @Override
         String change(Cluster cluster, OmsReply.Listing listing) throws IOException {
-            new LastPrices(cluster).seed();
+            new LastPrices(cluster).seedFor(listing.instrument());
             OmsReply.Listing next = cluster.venue()
                     .relist(instrument, tick, lot == null ? listing.instrument().lot() : lot);
             return "is delisted, and " + next.instrument().symbol() + " is instrument "

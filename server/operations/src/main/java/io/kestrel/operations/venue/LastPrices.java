@@ -1,5 +1,6 @@
 package io.kestrel.operations.venue;
 
+import io.kestrel.client.GroupClient;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.ledger.database.Ledgers;
@@ -11,13 +12,16 @@ import io.kestrel.operations.GroupSettings;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.operations.Maintenance;
 import io.kestrel.operations.verify.Drain;
+import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Rules;
+import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import java.io.IOException;
@@ -45,7 +49,7 @@ public final class LastPrices {
         first = cluster.venue().groups().get(0);
     }
 
-    /** The same for a cluster that may have only just been started on old data. If it fails, what needs the prices stays refused. */
+    /** For a cluster that may have only just been started on old data. If it fails, what needs the prices stays refused. */
     public void seedAfterStart() throws IOException {
         if (cluster.venue().groups().stream()
                 .map(OmsClient::venue)
@@ -59,11 +63,39 @@ public final class LastPrices {
         }
     }
 
+    /** For a change that rests on a book's reference. Reading the record needs every group, so a book that has one does without. */
+    public void seedFor(Instrument instrument) throws IOException {
+        if (isDue() && (refusesBands() || referenceOf(instrument) == 0)) {
+            seed();
+        }
+    }
+
+    private boolean isDue() {
+        return GroupSettings.hasVersions(first) && settings().wantsLastPrices();
+    }
+
+    private boolean refusesBands() {
+        return settings().settings().stream()
+                .anyMatch(each -> each instanceof Settings.OfVenue venue && venue.lacksLastPrices());
+    }
+
+    private OmsReply.SettingsPage settings() {
+        return first.query(new OmsCall.GetSettings(0), OmsReply.SettingsPage.class);
+    }
+
+    private long referenceOf(Instrument instrument) {
+        GroupClient matching =
+                cluster.connections().group(cluster.config().members("matching-" + instrument.matchingGroup()));
+        BookCall noLevels = new BookCall.GetLevels(instrument.id(), true, 1);
+        return BookCall.Page.CODEC
+                .decode(matching.call(true, BookCall.CODEC.encode(noLevels), TIMEOUT))
+                .standing()
+                .reference();
+    }
+
     /** Does nothing unless the venue has been upgraded since this last succeeded. */
-    public void seed() throws IOException {
-        if (!GroupSettings.hasVersions(first)
-                || !first.query(new OmsCall.GetSettings(Integer.MAX_VALUE), OmsReply.SettingsPage.class)
-                        .wantsLastPrices()) {
+    private void seed() throws IOException {
+        if (!isDue()) {
             return;
         }
         try {
