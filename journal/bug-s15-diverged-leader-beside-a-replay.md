@@ -1,6 +1,6 @@
 # S15: a replica that has just diverged can lead beside one that replays
 
-**Narrowed to one exchange; the rest cannot be fixed.** Listed by a model that read [the page on leadership](leadership.md#serving-beside-a-follower-that-replays).
+**Fixed: see the last section. The sections before it describe 0.5.0.** Listed by a model that read [the page on leadership](leadership.md#serving-beside-a-follower-that-replays).
 
 **How it shows.** In the simulator, one member replays and the leader dies. The third has applied a command since its last check, and its state is then changed from
 outside, as bad memory or a bug would. It is elected and serves, until the replay ends and contradicts it.
@@ -34,4 +34,13 @@ every publication would close both, and that too waits for the replay.
 
 One way in was closed: a node that is not yet a member [no longer confirms a state](bug-m15-invited-node-outvotes.md).
 
-**Test.** `ReplayTest.aReplicaThatDivergedAfterItsLastCheckDoesNotLeadBesideOneThatReplays` stages the second run, and is expected to fail.
+**Test.** `ReplayTest.aReplicaThatDivergedAfterItsLastCheckDoesNotLeadBesideOneThatReplays` stages the second run, and was expected to fail.
+
+## The fix
+
+The proof assumes that B is elected at once. Promise 3 counts from the election, so the election can wait for the replay instead.
+[Nothing now leaves a replica until a majority has computed it](agreed-output.md), which has the design and its costs.
+
+**Tests.** The test above passes unmarked. It no longer awaits the election first, since there is none during the replay, and it now goes on until the replica has been outvoted.
+`DivergenceTest.aLeaderThatDivergesPublishesNothingWrong` and `aQueryThatReadsBeyondWhatIsAgreedWaits`, `ReplayTest.nothingLeavesALeaderThatDivergesBesideAReplay` and `ReleasedOutputTest` are new.
+Planted bugs take out each part of the fix.

@@ -8,15 +8,18 @@ public interface Leadership extends ReplicaView {
     /** Appends a command and returns its index. Only while {@link #isLeading}; losing the lead may drop it. */
     long propose(DirectBuffer command);
 
-    /** Whether it has applied all that is committed. */
+    /** Whether it has applied and released all that is committed. */
     boolean isCaughtUp();
+
+    /** The entry that must be released before anything that the machine now holds is told, or 0. It waits for the machine. */
+    long unreleasedIndex();
 
     /** How long this node's syncs take, stalls aside. */
     long steadySyncNs();
 
     /**
      * Runs an action once a quorum round that starts after this call has confirmed this term, and all that was
-     * committed before is applied. Only while {@link #isLeading}; losing the lead drops it.
+     * committed before is released. Only while {@link #isLeading}; losing the lead drops it.
      */
     void confirm(Runnable action);
 

@@ -7,7 +7,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * What a group replicates. Commands are applied on the loop or on its {@link #worker}. Every other
- * call is on the loop, and all but {@link #makeDurable}, {@link #startedRules} and {@link #onCommit} come only while
+ * call is on the loop, and all but {@link #release}, {@link #makeDurable}, {@link #startedRules} and {@link #onCommit} come only while
  * that worker is idle.
  */
 public interface StateMachine {
@@ -44,8 +44,11 @@ public interface StateMachine {
         return 0;
     }
 
-    /** Makes known what has been applied since the last call. Until then, applying has no effect outside the machine. */
+    /** Takes over what has been applied since the last call, and keeps it from every reader until it is released. */
     void deliver();
+
+    /** Makes known what has been delivered through this entry, because a majority has computed the same. */
+    default void release(long index) {}
 
     /** Equal on all replicas that have applied the same commands. */
     long digest();
@@ -65,7 +68,7 @@ public interface StateMachine {
 
     Image image();
 
-    /** Runs {@code done} once all output so far is on this node's disk, so that the log behind it may go. */
+    /** Runs {@code done} once all output so far is released and on this node's disk, so that the log behind it may go. */
     void makeDurable(WritePace pace, Runnable done);
 
     /** Replaces the state with an image, which may be an earlier one, or throws and keeps the old state. */

@@ -9,9 +9,12 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.replication.DivergedException;
 import io.kestrel.simulator.exchange.SimReplica;
+import io.kestrel.simulator.world.World;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DivergenceTest {
     @Test
@@ -61,6 +64,50 @@ class DivergenceTest {
 
         scenario.awaitLog(diverged, "has diverged");
         scenario.healAndAudit();
+    }
+
+    /** With five members, a follower shares the leader's fault. The simulator checks that no ID gets two contents. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aLeaderThatDivergesPublishesNothingWrong(int members) {
+        var scenario = new Scenario(members);
+        SimReplica leader = scenario.awaitLeader("oms-1");
+        inventMoney(leader);
+        scenario.peersOf(leader).subList(0, members / 2 - 1).forEach(DivergenceTest::inventMoney);
+        delayAnswers(scenario, scenario.peersOf(leader).subList(members / 2 - 1, members - 1), leader);
+
+        scenario.exchange.traders().send(20);
+
+        scenario.awaitLog(leader, "has diverged");
+        scenario.exchange.topUp();
+        scenario.healAndAudit();
+    }
+
+    /** The orders are applied while the query's round is on its way, and their digests are a round trip later. */
+    @Test
+    void aQueryThatReadsBeyondWhatIsAgreedWaits() {
+        var scenario = new Scenario(3);
+        SimReplica leader = scenario.awaitLeader("oms-1");
+        delayAnswers(scenario, scenario.peersOf(leader), leader);
+        scenario.exchange.await(
+                "all is agreed",
+                () -> scenario.statusOf(leader).appliedIndex()
+                        == scenario.statusOf(leader).lastIndex());
+        inventMoney(leader);
+        scenario.exchange.traders().send(20);
+        scenario.world.runFor(5 * World.MILLIS);
+        scenario.forgetHistory();
+
+        scenario.exchange.query();
+
+        scenario.awaitLog(leader, "has diverged");
+        assertThat(scenario.sentBy(leader)).doesNotHaveAnyElementsOfTypes(NodeMessage.Reply.class);
+        scenario.healAndAudit();
+    }
+
+    private static void delayAnswers(Scenario scenario, List<SimReplica> followers, SimReplica leader) {
+        followers.forEach(
+                follower -> scenario.world.network().delay(follower.host(), leader.host(), 20 * World.MILLIS));
     }
 
     static void inventMoney(SimReplica replica) {

@@ -42,11 +42,12 @@ class ExchangedDigestsTest {
         DivergenceTest.inventMoney(follower);
         tradeFor(NOTICED_WITHIN_MS);
         leader.host().crash();
-        scenario.awaitLog(follower, "elected");
+
         scenario.waitSeconds(1);
 
         assertThat(scenario.statusOf(third).appliedIndex())
                 .isLessThan(scenario.statusOf(third).commitIndex() - 100);
+        assertThat(scenario.statusOf(follower).waitingFor()).contains("whose state has diverged");
         assertThat(scenario.logOf(follower)).noneMatch(line -> line.startsWith("leading"));
         scenario.world.network().mendAll();
         leader.host().start();
@@ -105,9 +106,9 @@ class ExchangedDigestsTest {
         DivergenceTest.inventMoney(follower);
         tradeFor(NOTICED_WITHIN_MS);
         scenario.forgetHistory();
-        long lastId = scenario.output(follower, "changes-1").last().id();
+        long lastId = scenario.output(follower, "reports-1").last().id();
 
-        var read = scenario.exchange.operator().read(follower, "changes-1", lastId - 1, lastId);
+        var read = scenario.exchange.operator().read(follower, "reports-1", lastId - 1, lastId);
         scenario.waitSeconds(1);
 
         assertThat(read).isNotCompleted();

@@ -71,27 +71,42 @@ enum PlantedBug {
             "replication/raft/Candidacy",
             "(standsIn || !isReplaying())",
             "true",
-            () -> new ReplayTest().whenAllMustReplayNobodyIsElectedUntilItCanServe(false)),
+            () -> new ReplayTest().theElectionWaitsForAFollowersReplayAndOutputFollowsItAtOnce(false)),
     DIVERGED_NODE_LEADS(
             "replication/raft/Leader",
-            "return endorsed && !agreement.isDisputed()",
+            "return agreed && !agreement.isDisputed()",
             "return applier.appliedIndex() >= firstIndex",
             () -> new DivergenceTest().twoReplicasThatDifferWaitForTheThird()),
-    UNCOMPARED_STATE_LEADS(
-            "replication/raft/Leader",
-            "confirmedIndex > 0 &&",
-            "",
-            () -> new ReplayTest().aStateThatWasNeverComparedWaitsForTheReplay()),
-    CHANGE_WHILE_IDLE_UNNOTICED(
+    RELEASE_WITHOUT_A_MAJORITY(
+            "replication/raft/Applier",
+            "held.peekLong() <= agreement.agreedIndex()",
+            "true",
+            () -> new DivergenceTest().aLeaderThatDivergesPublishesNothingWrong(3)),
+    READ_BEYOND_WHAT_IS_RELEASED(
+            "stream/buffer/Cursor",
+            "page.last().id() <= throughId",
+            "page.last().id() <= lastId",
+            () -> new ReleasedOutputTest().aReaderThatIsBehindStopsInsideAPage(1 << 10)),
+    TWO_OF_FIVE_AGREE(
             "replication/digest/Agreement",
-            "!afterCommands &&",
-            "false &&",
-            () -> new ReplayTest().aReplicaThatDivergedWhileIdleDoesNotLeadBesideOneThatReplays()),
-    LEADER_WAITS_FOR_A_REPLAY(
-            "replication/raft/Leader",
-            "&& isMajorityReplaying()",
-            "&& false",
-            () -> new ReplayTest().outputDoesNotWaitForAFollowersReplay(false)),
+            "members >= membership.majority()",
+            "members >= 2",
+            () -> new DivergenceTest().aLeaderThatDivergesPublishesNothingWrong(5)),
+    ANSWER_FROM_A_STATE_THAT_IS_NOT_AGREED(
+            "stream/apply/Proposer",
+            "if (index == 0)",
+            "if (true)",
+            () -> new DivergenceTest().aQueryThatReadsBeyondWhatIsAgreedWaits()),
+    SNAPSHOT_OF_A_STATE_THAT_IS_NOT_AGREED(
+            "stream/apply/MachineAdapter",
+            "if (held.isEmpty())",
+            "if (true)",
+            () -> new ReplayTest().nothingLeavesALeaderThatDivergesBesideAReplay()),
+    ELECTED_BESIDE_A_REPLAY(
+            "replication/raft/Candidate",
+            "pre && !awaitsReplay()",
+            "pre",
+            () -> new ReplayTest().theElectionWaitsForAFollowersReplayAndOutputFollowsItAtOnce(false)),
     LOGGED_DIGESTS_IGNORED(
             "replication/digest/Agreement",
             "disputedIndex = Math.max(disputedIndex, logged.index);",

@@ -12,7 +12,6 @@ import io.kestrel.simulator.fault.Silence;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,15 +35,61 @@ class ReplayTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void outputDoesNotWaitForAFollowersReplay(boolean rebooted) {
+    void theElectionWaitsForAFollowersReplayAndOutputFollowsItAtOnce(boolean rebooted) {
         Silence silence = new Silence(scenario.exchange);
         restartSlowly(rebooted);
 
         leader.host().crash();
-        silence.requireShort("the leader dies");
+        scenario.waitSeconds(1);
+
+        assertThat(scenario.statusOf(current).waitingFor()).isEqualTo(replaying + " to replay its log");
+        assertThat(scenario.world.runUntil(() -> wasElected(current) || wasElected(replaying), 60 * World.SECONDS))
+                .isTrue();
+        assertThat(scenario.world.runUntil(
+                        () -> scenario.group("oms-1").leader().isPresent(), World.SECONDS))
+                .isTrue();
+        replaying.host().setStepNs(0);
+        silence.requireShort("a leader is elected");
+        finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void outputDoesNotWaitForTheReplayOfAMinority(boolean rebooted) {
+        Silence silence = new Silence(scenario.exchange);
+        restartSlowly(rebooted);
+
+        silence.requireShort("a follower replays");
 
         assertThat(isReplaying(replaying)).isTrue();
         assertThat(replaying.hasRole("recovering")).isEqualTo(rebooted);
+        finish();
+    }
+
+    @Test
+    void nothingLeavesALeaderThatDivergesBesideAReplay() {
+        restartSlowly(false);
+        current.host().crash();
+        scenario.world.runFor(200 * World.MILLIS);
+        Position published = scenario.output(leader, "changes-1").last();
+        DivergenceTest.inventMoney(leader);
+        scenario.exchange.traders().send(20);
+        scenario.world.runFor(200 * World.MILLIS);
+        scenario.await(scenario.exchange.operator().control(leader, NodeMessage.TakeSnapshot::new));
+        scenario.forgetHistory();
+
+        scenario.exchange.query();
+        scenario.waitSeconds(2);
+
+        assertThat(isReplaying(replaying)).isTrue();
+        assertThat(scenario.sentBy(leader)).doesNotHaveAnyElementsOfTypes(NodeMessage.Reply.class);
+        assertThat(scenario.statusOf(leader).snapshotIndex()).isZero();
+        assertThat(scenario.output(scenario.awaitLeader("bus-1"), "changes-1").last())
+                .isEqualTo(published);
+        assertThat(scenario.statusOf(leader).waitingFor()).startsWith("a majority to confirm its state");
+        current.host().start();
+        replaying.host().setStepNs(0);
+        scenario.awaitLog(leader, "has diverged");
         finish();
     }
 
@@ -59,7 +104,7 @@ class ReplayTest {
         leader.host().crash();
         DivergenceTest.inventMoney(current);
 
-        requireNeverLeads(current);
+        requireNeverLeads(current, 2);
     }
 
     @Test
@@ -70,10 +115,10 @@ class ReplayTest {
         scenario.world.runFor(150 * World.MILLIS);
         leader.host().crash();
 
-        requireNeverLeads(current);
+        requireNeverLeads(current, 2);
     }
 
-    /** Only one member has applied these entries, and output may not wait for a second. */
+    /** Only one member has applied these entries. */
     @Test
     void aReplicaThatDivergedAfterItsLastCheckDoesNotLeadBesideOneThatReplays() {
         restartSlowly(false);
@@ -87,14 +132,11 @@ class ReplayTest {
         leader.host().crash();
         DivergenceTest.inventMoney(current);
 
-        scenario.awaitLog(current, "elected");
-        boolean led = scenario.world.runUntil(() -> current.hasRole("leader"), World.SECONDS);
+        boolean led = scenario.world.runUntil(() -> current.hasRole("leader"), 2 * World.SECONDS);
 
         assertThat(isReplaying(replaying)).isTrue();
-        KnownBug.expectFailure(
-                "S15",
-                "the corrupted replica leads",
-                () -> assertThat(led).as("the corrupted replica leads").isFalse());
+        assertThat(led).as("the corrupted replica leads").isFalse();
+        requireNeverLeads(current, 0);
     }
 
     @Test
@@ -127,23 +169,23 @@ class ReplayTest {
         current.host().start();
         current.tamper(machine -> {}); // The simulator's own comparison of digests would end the run.
 
-        requireNeverLeads(current);
+        requireNeverLeads(current, 2);
     }
 
     @Test
-    void afterAPowerCutTheFirstMemberToHaveReplayedServes() {
+    void afterAPowerCutTheFirstMajorityToHaveReplayedServes() {
         Silence silence = new Silence(scenario.exchange);
         scenario.group("oms-1").hosts().forEach(host -> host.cutPower());
-        List.of(leader, replaying).forEach(replica -> replica.host().setStepNs(SLOW_STEP_NS));
+        replaying.host().setStepNs(SLOW_STEP_NS);
         scenario.group("oms-1").hosts().forEach(host -> host.start());
 
-        scenario.awaitLog(current, "elected");
+        scenario.exchange.await("an election", () -> wasElected(current) || wasElected(leader));
         scenario.world.runFor(300 * World.MILLIS);
 
-        assertThat(current.hasRole("leader")).isTrue();
+        assertThat(scenario.group("oms-1").leader()).isPresent();
         scenario.trade(20);
         silence.requireShort("power returns");
-        assertThat(isReplaying(leader) && isReplaying(replaying)).isTrue();
+        assertThat(isReplaying(replaying)).isTrue();
         finish();
     }
 
@@ -167,23 +209,6 @@ class ReplayTest {
         scenario.awaitLeader("oms-1");
         assertThat(electedNs - startNs).as("the replay").isGreaterThan(3 * World.SECONDS);
         assertThat(scenario.world.nowNs() - electedNs).isLessThan(World.SECONDS);
-        finish();
-    }
-
-    @Test
-    void aSnapshotOfAStateThatWasComparedNeedsNobodyElsesReplay() {
-        scenario.waitSeconds(1);
-        // With no gateway there are no leases, and so the state stays as it is.
-        scenario.exchange.gateways().forEach(SimHost::crash);
-        scenario.waitSeconds(15);
-        scenario.snapshot(current);
-        scenario.group("oms-1").hosts().forEach(SimHost::cutPower);
-        List.of(leader, replaying).forEach(replica -> replica.host().setStepNs(SLOW_STEP_NS));
-
-        scenario.group("oms-1").hosts().forEach(SimHost::start);
-
-        assertThat(scenario.awaitLeader("oms-1")).isEqualTo(current);
-        assertThat(isReplaying(leader) && isReplaying(replaying)).isTrue();
         finish();
     }
 
@@ -263,9 +288,8 @@ class ReplayTest {
                 .hasSizeGreaterThan(1);
 
         assertThat(others).allMatch(this::isReplaying);
-        assertThat(scenario.logOf(current))
-                .anyMatch(line -> line.startsWith("elected"))
-                .noneMatch(line -> line.startsWith("leading"));
+        assertThat(scenario.statusOf(current).waitingFor()).contains("whose state has diverged");
+        assertThat(scenario.logOf(current)).noneMatch(line -> line.startsWith("leading"));
     }
 
     @Test
@@ -335,15 +359,19 @@ class ReplayTest {
                 < scenario.statusOf(replica).commitIndex() - 100;
     }
 
-    private void requireNeverLeads(SimReplica diverged) {
-        scenario.waitSeconds(2);
+    private boolean wasElected(SimReplica replica) {
+        return scenario.logOf(replica).stream().anyMatch(line -> line.startsWith("elected"));
+    }
+
+    private void requireNeverLeads(SimReplica diverged, int waitSeconds) {
+        scenario.waitSeconds(waitSeconds);
         assertThat(isReplaying(replaying)).isTrue();
-        leader.host().start();
         replaying.host().setStepNs(0);
+        scenario.exchange.await("an election", () -> wasElected(diverged) || wasElected(replaying));
+        scenario.waitSeconds(1);
+        leader.host().start();
         scenario.awaitLog(diverged, "has diverged");
-        assertThat(scenario.logOf(diverged))
-                .anyMatch(line -> line.startsWith("elected"))
-                .noneMatch(line -> line.startsWith("leading"));
+        assertThat(scenario.logOf(diverged)).noneMatch(line -> line.startsWith("leading"));
         finish();
     }
 

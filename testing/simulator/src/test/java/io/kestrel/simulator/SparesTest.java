@@ -1,5 +1,6 @@
 package io.kestrel.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.NodeMessage;
@@ -7,9 +8,10 @@ import io.kestrel.replication.raft.PeerMessage;
 import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,20 +26,21 @@ class SparesTest {
         SimReplica leader = scenario.awaitLeader(group);
         SimHost near = scenario.peersOf(leader).get(0).host();
         SimHost far = distant(leader);
-        Map<SimHost, Integer> syncs = new HashMap<>();
+        Map<SimHost, Set<Long>> syncs = Map.of(near, new HashSet<>(), far, new HashSet<>());
         scenario.world.trace().onSend((link, frame) -> {
             if (link.remote().equals(leader.host())
                     && link.local().name().startsWith(group)
                     && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG
-                    && PeerMessage.CODEC.decode(frame) instanceof PeerMessage.Ack ack
-                    && ack.sentNs() == 0) {
-                syncs.merge(link.local(), 1, Integer::sum);
+                    && PeerMessage.CODEC.decode(frame) instanceof PeerMessage.Ack ack) {
+                requireNonNull(syncs.get(link.local())).add(ack.syncedIndex());
             }
         });
 
         tradeFor(1_000);
 
-        assertThat(syncs.getOrDefault(far, 0)).isPositive().isLessThan(syncs.getOrDefault(near, 0) / 2);
+        assertThat(syncs.get(far))
+                .hasSizeGreaterThan(1)
+                .hasSizeLessThan(requireNonNull(syncs.get(near)).size() / 2);
         scenario.healAndAudit();
     }
 

@@ -10,11 +10,14 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Compares the members' digests. A difference in any exchange with a peer starts a dispute, which the next check entry
- * settles. A node whose state a majority contradicts there must stop.
+ * Compares the members' digests, and so knows how far a majority has computed this node's state. A difference in any exchange
+ * with a peer starts a dispute, which the next check entry settles. A node whose state a majority contradicts there must stop.
  */
 public final class Agreement {
     private static final int CHECKS_KEPT = 256;
+
+    /** In place of a peer's name, for the digests that a leader has seen a majority have. */
+    private static final String MAJORITY = "";
 
     /**
      * A digest that a majority had. Each check entry carries its leader's latest, so a node that replays the log is
@@ -35,6 +38,9 @@ public final class Agreement {
     private long disputedIndex;
     private long contradictedIndex;
 
+    /** The last command after which a majority had this node's quick digest. */
+    private long matchedIndex;
+
     public Agreement(String name, Membership membership) {
         this.name = name;
         this.membership = membership;
@@ -45,7 +51,22 @@ public final class Agreement {
         return confirmed;
     }
 
-    /** Whether some digest has differed since then, so that it is not yet known who is right. */
+    /** The last entry after which a majority is known to have had this node's state. */
+    public long agreedIndex() {
+        return Math.max(matchedIndex, confirmed.index);
+    }
+
+    /** Whether a leader must say what a majority has, because it and this follower are none. */
+    public boolean vouchesTo(String follower) {
+        return membership.majority() > 2 || !isMember(follower);
+    }
+
+    /** The command whose digest a leader shows a follower, or 0. */
+    public long indexShownTo(String follower) {
+        return !vouchesTo(follower) ? trail.lastIndex() : trail.has(matchedIndex) ? matchedIndex : 0;
+    }
+
+    /** Whether some digest has differed since the last confirmed check, so that it is not yet known who is right. */
     public boolean isDisputed() {
         return disputedIndex > confirmed.index;
     }
@@ -84,6 +105,14 @@ public final class Agreement {
         }
     }
 
+    /** The same from a leader that {@linkplain #vouchesTo vouches} for it. */
+    public void onVouched(long index, long digest) {
+        if (index > 0) {
+            comparisonWith(MAJORITY).hear(index, digest);
+            compareExchanges();
+        }
+    }
+
     public void onDelivered(long commandIndex) {
         trail.onDelivered(commandIndex);
         compareExchanges();
@@ -106,6 +135,7 @@ public final class Agreement {
         own.clear();
         confirmed = atSnapshot.digest == digest ? atSnapshot : Confirmed.NONE;
         disputedIndex = 0;
+        matchedIndex = 0;
         if (confirmed.index > 0) {
             own.put(confirmed.index, digest);
         }
@@ -126,6 +156,24 @@ public final class Agreement {
         for (int i = 0; i < comparisons.size(); i++) {
             disputedIndex = Math.max(disputedIndex, comparisons.get(i).findNewDifference());
         }
+        noteIfMatched(trail.lastIndex());
+        for (int i = 0; i < comparisons.size(); i++) {
+            noteIfMatched(comparisons.get(i).matchedIndex());
+        }
+    }
+
+    private void noteIfMatched(long index) {
+        if (index <= matchedIndex) {
+            return;
+        }
+        int members = isMember(name) ? 1 : 0;
+        for (int i = 0; i < comparisons.size(); i++) {
+            Comparison with = comparisons.get(i);
+            if (with.matchedIndex() >= index) {
+                members += with.peer.equals(MAJORITY) ? membership.majority() : isMember(with.peer) ? 1 : 0;
+            }
+        }
+        matchedIndex = members >= membership.majority() ? index : matchedIndex;
     }
 
     private void compare(long index) {

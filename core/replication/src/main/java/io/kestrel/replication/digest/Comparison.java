@@ -13,10 +13,16 @@ final class Comparison {
     private long latestIndex;
     private long latestDigest;
     private boolean differs;
+    private long matchedIndex;
 
     Comparison(String peer, Trail trail) {
         this.peer = peer;
         this.trail = trail;
+    }
+
+    /** The last command after which the two had the same digest, or 0. */
+    long matchedIndex() {
+        return matchedIndex;
     }
 
     void hear(long index, long digest) {
@@ -39,6 +45,7 @@ final class Comparison {
                 boolean differed = differs;
                 differs = trail.digestAt(oldestIndex) != oldestDigest;
                 foundIndex = differs && !differed ? oldestIndex : foundIndex;
+                matchedIndex = differs ? matchedIndex : Math.max(matchedIndex, oldestIndex);
             }
             oldestIndex = latestIndex > oldestIndex ? latestIndex : 0;
             oldestDigest = latestDigest;

@@ -38,7 +38,7 @@ public final class Trail {
         return commandIndex <= lastIndex && commandIndex > Math.max(afterIndex, lastIndex - KEPT);
     }
 
-    long digestAt(long commandIndex) {
+    public long digestAt(long commandIndex) {
         return digests[slotOf(commandIndex)];
     }
 

@@ -10,12 +10,14 @@ import io.kestrel.replication.log.LogEntry;
 import io.kestrel.replication.snapshot.Snapshot;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Has committed entries applied, a {@link Stretch} at a time. The loop does a small backlog itself. For a larger one it
  * lends the machine to another thread, goes on with its sockets and log, and delivers the effects when it has it back.
- * Under a heavy load that thread does every stretch, so that the state stays in one core's cache.
+ * Under a heavy load that thread does every stretch, so that the state stays in one core's cache. A stretch is released
+ * once a majority has computed the same state.
  */
 final class Applier {
     /** About a millisecond of orders, after which a leader's output is worth sending. */
@@ -24,7 +26,6 @@ final class Applier {
     /** Each hand-off costs time, so a stretch takes half of a longer backlog, up to this. */
     private static final int CATCH_UP_BYTES = 256 << 10;
 
-    private static final long WORTH_WAKING_NS = 400_000;
     private static final long FAR_BEHIND_NS = 250_000_000;
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
@@ -43,6 +44,10 @@ final class Applier {
     private final UnsafeBuffer foreseen = new UnsafeBuffer();
     private final Runnable runForesee;
 
+    /** Where each stretch ends that is delivered and not yet released. */
+    private final LongArrayQueue held = new LongArrayQueue();
+
+    private long releasedIndex;
     private long appliedIndex;
     private long foreseenIndex;
     private long timeMs;
@@ -108,6 +113,27 @@ final class Applier {
         return paused ? appliedIndex - 1 : appliedIndex;
     }
 
+    /** The effects of the entries through this one may leave this node. */
+    long releasedIndex() {
+        return releasedIndex;
+    }
+
+    /** Releases the stretches that a majority agrees with. The machine may be lent out meanwhile. */
+    void release() {
+        long before = releasedIndex;
+        while (canRelease()) {
+            releasedIndex = held.pollLong();
+        }
+        releasedIndex = held.isEmpty() ? appliedIndex : releasedIndex;
+        if (releasedIndex > before) {
+            machine.release(releasedIndex);
+        }
+    }
+
+    private boolean canRelease() {
+        return !held.isEmpty() && held.peekLong() <= agreement.agreedIndex();
+    }
+
     /** The time of the log's last entry. */
     long lastTimeMs() {
         return log.lastIndex() > appliedIndex ? log.entry(log.lastIndex()).timeMs() : timeMs;
@@ -143,6 +169,8 @@ final class Applier {
 
     void skipTo(Snapshot snapshot) {
         appliedIndex = snapshot.index();
+        releasedIndex = appliedIndex;
+        held.clear();
         foreseenIndex = appliedIndex;
         timeMs = snapshot.timeMs();
         paused = false;
@@ -224,16 +252,9 @@ final class Applier {
         }
     }
 
-    /** Whether there is anything to apply or to prepare for. */
+    /** Whether there is anything to apply, to release or to prepare for. */
     boolean hasNews() {
-        return hasWork() || Math.max(appliedIndex, foreseenIndex) < log.lastIndex();
-    }
-
-    /** Whether enough is committed to be worth a wake-up, or a leader may be waiting for this node's digest. */
-    boolean hasPressingWork() {
-        return appliedIndex < history.commitIndex()
-                && (committedBacklogNs() >= WORTH_WAKING_NS
-                        || log.entry(history.commitIndex()).type() != LogEntry.COMMAND);
+        return hasWork() || canRelease() || Math.max(appliedIndex, foreseenIndex) < log.lastIndex();
     }
 
     private boolean hasWork() {
@@ -250,6 +271,7 @@ final class Applier {
         }
         cost.record(stretch.spentNs, stretch.bytes);
         staysWithWorker = share.isLarge(stretch.startNs + stretch.spentNs, cost.spentNs());
+        held.addLong(appliedIndex);
         machine.deliver();
     }
 

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,8 @@ final class Candidate implements Role {
     private final Set<String> answered = new HashSet<>();
     /** Voters that are not at the log's addresses, and so count only among all. */
     private final Set<String> elsewhere = new HashSet<>();
+
+    private final Set<String> replaying = new HashSet<>();
 
     private @Nullable Member rival;
     private boolean pre = true;
@@ -52,7 +55,7 @@ final class Candidate implements Role {
 
     @Override
     public void poll(long nowNs) {
-        if (pre && isEnough(preVotes)) {
+        if (pre && !awaitsReplay() && isEnough(preVotes)) {
             byAll = !isMajority(preVotes);
             roles.noteElection(byAll);
             stand();
@@ -77,7 +80,8 @@ final class Candidate implements Role {
                     byAll,
                     peers.members());
             for (Member member : history.membership.current()) {
-                if (!(pre ? preVotes : votes).containsKey(member.name())) {
+                if (!(pre ? preVotes : votes).containsKey(member.name())
+                        || (pre && replaying.contains(member.name()))) {
                     peers.ask(member.name(), ask);
                 }
             }
@@ -101,9 +105,19 @@ final class Candidate implements Role {
                 elsewhere.add(from);
             }
             if (vote.granted()) {
+                if (vote.replaying()) {
+                    replaying.add(from);
+                } else {
+                    replaying.remove(from);
+                }
                 (pre ? preVotes : votes).put(from, vote.voter());
             }
         }
+    }
+
+    /** A leader can say nothing until a majority has computed its state, so none is elected before a majority could. */
+    private boolean awaitsReplay() {
+        return !replaying.isEmpty() && preVotes.size() - replaying.size() < history.membership.majority();
     }
 
     private boolean isEnough(Map<String, PeerMessage.Standing> grants) {
@@ -167,6 +181,9 @@ final class Candidate implements Role {
         if (silent.isEmpty() && history.proofs.ruleOutThisNode()) {
             return "a leader from among the current members, since its log lacks a change of them."
                     + " If this host has left the group, stop this node for good";
+        }
+        if (awaitsReplay()) {
+            return String.join(" or ", new TreeSet<>(replaying)) + " to replay its log";
         }
         if (silent.isEmpty() && roles.vetting().isWanted(platform.nanoTime())) {
             return "most nodes of another group to confirm its group's members, since its disk may be an old one. Start them";

@@ -45,6 +45,7 @@ final class Follower implements Role {
     private Lag.@Nullable Horizon horizon;
     private long round;
     private long ackedIndex;
+    private long ackedDigestIndex;
     /** How much of the log the leader wants synced. */
     private long wantedIndex;
 
@@ -122,9 +123,11 @@ final class Follower implements Role {
     @Override
     public void forward(long nowNs) {
         long syncedIndex = Math.min(verifiedIndex, store.syncedIndex());
-        if (link != null && (ackDue || syncedIndex > ackedIndex)) {
+        Trail trail = agreement.trail;
+        long digestIndex = isShared(trail.lastIndex()) ? trail.lastIndex() : 0;
+        if (link != null && (ackDue || syncedIndex > ackedIndex || digestIndex > ackedDigestIndex)) {
             ackedIndex = syncedIndex;
-            Trail trail = agreement.trail;
+            ackedDigestIndex = digestIndex;
             peers.reply(
                     link,
                     new PeerMessage.Ack(
@@ -134,7 +137,7 @@ final class Follower implements Role {
                             installer.restoredIndex(),
                             history.standing(),
                             ackDue ? nowNs : 0,
-                            isShared(trail.lastIndex()) ? trail.lastIndex() : 0,
+                            digestIndex,
                             trail.lastDigest()));
             if (ackDue) {
                 reply(candidacy.fitness());
@@ -193,7 +196,7 @@ final class Follower implements Role {
 
     void onCommit(PeerMessage.Commit commit) {
         history.commit(Math.min(commit.index(), verifiedIndex));
-        compare(commit.digestIndex(), commit.digest());
+        compare(commit.digestIndex(), commit.digest(), commit.vouched());
     }
 
     void onOffer(String from, Link via, PeerMessage.OfferSnapshot offer) {
@@ -232,7 +235,7 @@ final class Follower implements Role {
         }
         long commitIndex = Math.min(append.commitIndex(), verifiedIndex);
         history.commit(commitIndex);
-        compare(append.digestIndex(), append.digest());
+        compare(append.digestIndex(), append.digest(), append.vouched());
         if (append.admit() == history.incarnation
                 && !admitting
                 && !store.isAdmitted()
@@ -247,9 +250,13 @@ final class Follower implements Role {
         }
     }
 
-    private void compare(long digestIndex, long digest) {
+    private void compare(long digestIndex, long digest, boolean vouched) {
         if (isShared(digestIndex)) {
-            agreement.onExchange(leader, digestIndex, digest);
+            if (vouched) {
+                agreement.onVouched(digestIndex, digest);
+            } else {
+                agreement.onExchange(leader, digestIndex, digest);
+            }
         }
     }
 

@@ -52,6 +52,10 @@ final class Leader implements Role {
 
     private final Deque<Confirmation> confirmations = new ArrayDeque<>();
     private final Spares spares;
+
+    /** Times the wait for a majority to agree with more than {@link #agreedIndex}. */
+    private final Vigil unagreed;
+
     private final long firstIndex;
     private final long startNs;
 
@@ -76,7 +80,8 @@ final class Leader implements Role {
     private long releasedIndex;
 
     private boolean followersServe;
-    private boolean endorsed;
+    private long agreedIndex;
+    private boolean agreed;
     private boolean sending;
     private boolean excusable;
     private long excusedUntilNs;
@@ -103,6 +108,7 @@ final class Leader implements Role {
         this.stepDown = stepDown;
         this.log = history.log;
         this.spares = new Spares(platform, history, followers);
+        this.unagreed = new Vigil(platform, settings);
         this.startNs = platform.nanoTime();
         clock.onElected();
         this.nextHeartbeatNs = startNs;
@@ -124,32 +130,20 @@ final class Leader implements Role {
         });
     }
 
-    /** Whether it has applied all earlier terms, its state is endorsed and undisputed, and it is not handing over. */
+    /** Whether a majority computes what it does, nobody disputes that, and it is not handing over. */
     boolean isReady() {
-        return endorsed && !agreement.isDisputed() && !succession.isYielding();
+        return agreed && !agreement.isDisputed() && !succession.isYielding();
     }
 
-    /**
-     * A new leader waits for a majority to confirm its state, but not for followers that are still replaying. It then
-     * serves on the last comparison that there is, as a sitting leader does between two checks.
-     */
-    void seekEndorsement(long nowNs) {
-        if (endorsed) {
-            return;
-        }
+    /** It stops serving while it can release nothing, so that callers know. It keeps the term, since its followers need its log. */
+    void watchAgreement(long nowNs) {
         if (applier.appliedIndex() < firstIndex) {
             caughtUpNs = nowNs;
-            return;
         }
-        long confirmedIndex = agreement.confirmed().index();
-        endorsed = confirmedIndex >= firstIndex || (confirmedIndex > 0 && isMajorityReplaying());
-    }
-
-    /** Whether a majority has had time to apply this term's first entry, is still there, and has not done so. */
-    private boolean isMajorityReplaying() {
-        long graceNs = settings.electionTimeoutNs() / 2;
-        return hasMajority(follower -> follower.heardNs - caughtUpNs > graceNs)
-                && !hasMajority(follower -> follower.fitness.appliedIndex() >= firstIndex);
+        boolean waits = agreement.agreedIndex() == agreedIndex && agreedIndex < agreement.trail.lastIndex();
+        unagreed.onLook(nowNs, waits ? Long.MAX_VALUE : 0);
+        agreedIndex = agreement.agreedIndex();
+        agreed = agreement.confirmed().index() >= firstIndex && !unagreed.isOverdue();
     }
 
     boolean isSending() {
@@ -216,9 +210,12 @@ final class Leader implements Role {
                 invitation.progress.sendHeartbeat(round, horizon());
             }
         }
-        if (!endorsed && !agreement.isDisputed() && nowNs - caughtUpNs > 3 * settings.electionTimeoutNs()) {
-            succession.onUnendorsed(nowNs);
+        if (agreement.confirmed().index() < firstIndex
+                && !agreement.isDisputed()
+                && nowNs - caughtUpNs > 3 * settings.electionTimeoutNs()) {
+            succession.onUnconfirmed(nowNs);
         }
+        shareCommit(followersServe);
         succession.poll(nowNs);
         spares.watch(nowNs);
     }
@@ -247,11 +244,11 @@ final class Leader implements Role {
         }
     }
 
-    /** For followers that have readers: tells them of a commit that no entries have just brought them. */
-    void shareCommit() {
-        followersServe = true;
+    /** Tells followers of a commit that no entries have just brought them. Those that {@code serve} have readers. */
+    void shareCommit(boolean serve) {
+        followersServe = serve;
         for (int i = 0; i < followers.size(); i++) {
-            followers.get(i).sendCommit();
+            followers.get(i).sendCommit(serve);
         }
     }
 
@@ -267,7 +264,7 @@ final class Leader implements Role {
     void runConfirmed() {
         while (!confirmations.isEmpty()) {
             Confirmation next = confirmations.getFirst();
-            if (applier.finishedIndex() < next.index || !isAnswered(next.round)) {
+            if (applier.releasedIndex() < next.index || !isAnswered(next.round)) {
                 return;
             }
             confirmations.removeFirst().action.run();
@@ -361,7 +358,7 @@ final class Leader implements Role {
         long nowNs = platform.nanoTime();
         Progress progress = invitation != null && invitation.joiner.equals(joiner)
                 ? invitation.progress
-                : new Progress(settings, history, peers, agreement.trail, joiner.name(), log.lastIndex(), nowNs);
+                : new Progress(settings, history, peers, agreement, joiner.name(), log.lastIndex(), nowNs);
         invitation = new Invitation(joiner, progress, nowNs + INVITATION_NS);
         peers.alsoDial(joiner);
         peers.follow(false);
@@ -481,8 +478,8 @@ final class Leader implements Role {
         for (Member member : members) {
             if (!member.name().equals(settings.name()) && find(member.name()) == null) {
                 // Only the election vouches for a member that has not yet answered, so adding one buys no time.
-                followers.add(new Progress(
-                        settings, history, peers, agreement.trail, member.name(), log.lastIndex(), startNs));
+                followers.add(
+                        new Progress(settings, history, peers, agreement, member.name(), log.lastIndex(), startNs));
             }
         }
 

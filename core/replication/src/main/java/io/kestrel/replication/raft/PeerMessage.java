@@ -59,6 +59,7 @@ public sealed interface PeerMessage {
      *
      * @param rival where the voter's log has the candidate's name, if that is elsewhere and the candidate's log is worse
      * @param logEnd where the voter's log ends; empty from an earlier release
+     * @param replaying the voter could not soon confirm a leader's state
      */
     @Tag(3)
     record Vote(
@@ -68,7 +69,8 @@ public sealed interface PeerMessage {
             boolean granted,
             Standing voter,
             @Since(4) List<Member> rival,
-            @Since(6) List<LogEnd> logEnd)
+            @Since(6) List<LogEnd> logEnd,
+            @Since(6) boolean replaying)
             implements PeerMessage {}
 
     record LogEnd(long term, long index) {
@@ -86,6 +88,7 @@ public sealed interface PeerMessage {
      * @param asOfNs in a heartbeat: a time by the follower's clock at which nothing beyond {@code commitIndex} was committed
      * @param digestIndex the command after which the sender had the {@linkplain io.kestrel.replication.digest.Trail quick digest}, or 0
      * @param unhurried the follower is a {@linkplain Spares spare}, and need not sync until an append without this comes
+     * @param vouched a majority had that digest
      */
     @Tag(4)
     record Append(
@@ -102,13 +105,14 @@ public sealed interface PeerMessage {
             @Since(4) long asOfNs,
             @Since(5) long digestIndex,
             @Since(5) long digest,
-            @Since(5) boolean unhurried)
+            @Since(5) boolean unhurried,
+            @Since(6) boolean vouched)
             implements PeerMessage {
         static final long UNPROVED = Long.MIN_VALUE;
     }
 
     /**
-     * The answer to entries once they are synced, and to a heartbeat at once.
+     * The answer to entries once they are synced, and to a heartbeat at once. It is also sent for each new digest.
      *
      * @param syncedIndex how much of this leader's log the follower has on disk
      * @param restoredIndex an index that the follower knows to be committed from a snapshot, or 0
@@ -155,13 +159,14 @@ public sealed interface PeerMessage {
     @Tag(13)
     record Ping(boolean isReply) implements PeerMessage {}
 
-    /** The leader's commit index, between heartbeats. It gets no answer. */
+    /** The leader's commit index and digest, as in an {@link Append}, between heartbeats. */
     @Tag(14)
     record Commit(
             long term,
             long index,
             @Since(5) long digestIndex,
-            @Since(5) long digest) implements PeerMessage {}
+            @Since(5) long digest,
+            @Since(6) boolean vouched) implements PeerMessage {}
 
     /** The sender is copying its state. */
     @Tag(15)

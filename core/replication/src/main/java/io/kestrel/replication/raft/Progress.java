@@ -2,7 +2,7 @@ package io.kestrel.replication.raft;
 
 import io.kestrel.platform.Link;
 import io.kestrel.replication.ReplicaSettings;
-import io.kestrel.replication.digest.Trail;
+import io.kestrel.replication.digest.Agreement;
 import io.kestrel.replication.log.Log;
 import io.kestrel.replication.log.UsualTime;
 import io.kestrel.replication.snapshot.Snapshot;
@@ -49,7 +49,7 @@ final class Progress {
     private final ReplicaSettings settings;
     private final History history;
     private final Peers peers;
-    private final Trail trail;
+    private final Agreement agreement;
     private final Log log;
     private long sentIndex;
     private long attempt;
@@ -57,6 +57,7 @@ final class Progress {
     private long restoredIndex;
 
     private long toldCommitIndex;
+    private long toldDigestIndex;
     private final UsualTime usual = new UsualTime();
 
     /** How much it has been asked to sync, when that last was the whole log, and when it was last asked at all. */
@@ -82,14 +83,14 @@ final class Progress {
             ReplicaSettings settings,
             History history,
             Peers peers,
-            Trail trail,
+            Agreement agreement,
             String name,
             long sentIndex,
             long heardNs) {
         this.settings = settings;
         this.history = history;
         this.peers = peers;
-        this.trail = trail;
+        this.agreement = agreement;
         this.log = history.log;
         this.name = name;
         this.sentIndex = sentIndex;
@@ -115,12 +116,13 @@ final class Progress {
                 || (reach != null && nowNs - reachNs < 3 * timeoutNs && nowNs - heardNs < 8 * settings.patienceNs());
     }
 
-    /** Whether the next commit could count on it. */
+    /** Whether the next commit, and the release that follows it, could count on it. */
     boolean canCommit() {
         return standing.admitted()
                 && history.counts(name)
                 && peers.link(name) != null
                 && !needsSnapshot()
+                && fitness.backlogNs() <= settings.heartbeatNs()
                 && log.bytesAfter(syncedIndex) - log.bytesAfter(history.commitIndex()) <= 2 * BATCH_BYTES;
     }
 
@@ -238,12 +240,21 @@ final class Progress {
         return sends && sentIndex < log.lastIndex();
     }
 
-    void sendCommit() {
-        if (toldCommitIndex < Math.min(sentIndex, history.commitIndex())) {
+    /** One that {@code serves} readers is also told of each new digest, which its own release waits for. */
+    void sendCommit(boolean serves) {
+        long digestIndex = agreement.indexShownTo(name);
+        if (toldCommitIndex < Math.min(sentIndex, history.commitIndex())
+                || (serves && toldDigestIndex < digestIndex && digestIndex <= sentIndex)) {
             toldCommitIndex = history.commitIndex();
+            toldDigestIndex = digestIndex;
             peers.tell(
                     name,
-                    new PeerMessage.Commit(history.term(), toldCommitIndex, trail.lastIndex(), trail.lastDigest()));
+                    new PeerMessage.Commit(
+                            history.term(),
+                            toldCommitIndex,
+                            digestIndex,
+                            agreement.trail.digestAt(digestIndex),
+                            agreement.vouchesTo(name)));
         }
     }
 
@@ -312,6 +323,7 @@ final class Progress {
     private void send(long leaderRound, int salt, DirectBuffer entries, long asOfNs, boolean unhurried) {
         long commitIndex = history.commitIndex();
         toldCommitIndex = commitIndex;
+        toldDigestIndex = agreement.indexShownTo(name);
         // The entry was made after the follower started, and committed without it: so no vote or acknowledgement that
         // it has forgotten can still matter. A unanimous election proves the same.
         boolean admit = admitIndex > 0 && (commitIndex >= admitIndex || (standing.incarnation() == vouched && !moving));
@@ -329,8 +341,9 @@ final class Progress {
                         salt,
                         entries,
                         asOfNs,
-                        trail.lastIndex(),
-                        trail.lastDigest(),
-                        unhurried));
+                        toldDigestIndex,
+                        agreement.trail.digestAt(toldDigestIndex),
+                        unhurried,
+                        agreement.vouchesTo(name)));
     }
 }

@@ -56,7 +56,7 @@ public final class Replica implements Leadership {
     private long lastCycleNs;
     private boolean stopping;
 
-    private boolean sharesCommits;
+    private boolean followersServe;
     private boolean hasReaders = true;
 
     /** Opens the data folder, and restores the state machine from its snapshot if there is one. */
@@ -147,15 +147,15 @@ public final class Replica implements Leadership {
         if (!stopping) {
             flush();
             roles.current().forward(nowNs);
-            if (sharesCommits && roles.current() instanceof Leader leader) {
-                leader.shareCommit();
+            if (roles.current() instanceof Leader leader) {
+                leader.shareCommit(followersServe);
             }
             platform.network().flush();
             applier.collect();
         }
     }
 
-    /** The third: has what is committed applied. Returns whether work is left. */
+    /** The third: has what is committed applied, and releases what is agreed. Returns whether work is left. */
     public boolean apply(long nowNs) {
         if (stopping) {
             return false;
@@ -167,6 +167,7 @@ public final class Replica implements Leadership {
             snapshots.poll();
         }
         boolean more = !installer.isBusy() && applier.run(hasReaders || isLeading());
+        applier.release();
         roles.onApplied(nowNs);
         return more;
     }
@@ -202,7 +203,7 @@ public final class Replica implements Leadership {
         }
         follower.forward(nowNs);
         flush();
-        return hasReaders ? applier.hasNews() : applier.hasPressingWork();
+        return applier.hasNews();
     }
 
     private void flush() {
@@ -226,14 +227,14 @@ public final class Replica implements Leadership {
         store.agent.aside(work);
     }
 
-    /** A follower whose output nobody reads applies several entries at a time, at least once a tick. */
+    /** A follower whose output nobody reads keeps no core polling for entries to apply. */
     public void setHasReaders(boolean nowHasReaders) {
         hasReaders = nowHasReaders;
     }
 
-    /** For a group whose followers have readers. They get every entry and every commit at once, even a spare. */
-    public void shareCommits() {
-        sharesCommits = true;
+    /** For a group whose followers have readers. They get every entry and every digest at once, even a spare. */
+    public void serveFromFollowers() {
+        followersServe = true;
     }
 
     @Override
@@ -289,14 +290,16 @@ public final class Replica implements Leadership {
                 spare.apply(index, entry.timeMs(), entry.payload());
             }
             for (spare.deliver(); spare.isPaused(); spare.deliver()) {
+                spare.release(index);
                 spare.resume();
             }
+            spare.release(index);
         }
     }
 
     @Override
     public boolean isRecovering() {
-        return !store.isAdmitted() || installer.isBusy() || applier.appliedIndex() < roles.answersFromIndex();
+        return !store.isAdmitted() || installer.isBusy() || applier.releasedIndex() < roles.answersFromIndex();
     }
 
     @Override
@@ -319,12 +322,18 @@ public final class Replica implements Leadership {
 
     @Override
     public boolean isCaughtUp() {
-        return applier.appliedIndex() >= history.commitIndex();
+        return applier.releasedIndex() >= history.commitIndex();
+    }
+
+    @Override
+    public long unreleasedIndex() {
+        applier.settle();
+        return applier.releasedIndex() < applier.appliedIndex() ? applier.appliedIndex() : 0;
     }
 
     @Override
     public boolean hasRoom() {
-        return log.bytesAfter(applier.appliedIndex()) < 6 << 20;
+        return log.bytesAfter(applier.releasedIndex()) < 6 << 20;
     }
 
     @Override

@@ -81,7 +81,7 @@ final class Roles {
 
     void onApplied(long nowNs) {
         if (role instanceof Leader leader) {
-            leader.seekEndorsement(nowNs);
+            leader.watchAgreement(nowNs);
             if (leader.isReady()) {
                 forced = false;
                 leader.runConfirmed();

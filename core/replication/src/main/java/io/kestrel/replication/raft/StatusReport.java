@@ -25,9 +25,9 @@ record StatusReport(Replica replica) {
                 replica.members(),
                 replica.history.log.lastIndex(),
                 replica.history.commitIndex(),
-                replica.applier.appliedIndex(),
+                replica.applier.releasedIndex(),
                 replica.history.snapshots.valid().index(),
-                digest,
+                replica.applier.releasedIndex() == replica.applier.appliedIndex() ? digest : NodeStatus.NO_DIGEST,
                 outputs,
                 inputs,
                 List.of(),
@@ -53,15 +53,16 @@ record StatusReport(Replica replica) {
         if (leader.isEmpty() && replica.candidacy.isUnprepared()) {
             return "a leader that force-admission has prepared; if none is elected, force this node's admission";
         }
+        if (replica.agreement.isDisputed()) {
+            return "a majority to settle whose state has diverged";
+        }
         if (leader.isEmpty()) {
             return replica.candidacy.isReplaying() ? REPLAY : replica.roles.waitingFor();
         }
         if (!replica.history.store.isAdmitted()) {
             return "readmission by " + leader;
         }
-        if (replica.agreement.isDisputed()) {
-            return "a majority to settle whose state has diverged";
-        }
+
         if (replica.isRecovering() || (!replica.isLeading() && replica.applier.isFarBehind())) {
             return REPLAY;
         }

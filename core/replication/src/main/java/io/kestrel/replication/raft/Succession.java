@@ -94,7 +94,7 @@ final class Succession {
     }
 
     /** Digests come by the links that followers dial, which a leader can be elected without. */
-    void onUnendorsed(long nowNs) {
+    void onUnconfirmed(long nowNs) {
         if (heir == null && candidacy.givingWay.allows(nowNs)) {
             giveWayTo(follower -> follower.fitness.appliedIndex() >= firstIndex, "nobody confirms this node's state");
         }

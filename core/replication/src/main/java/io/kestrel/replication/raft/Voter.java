@@ -126,6 +126,7 @@ final class Voter {
                         granted,
                         history.standing(),
                         rival,
-                        List.of(new PeerMessage.LogEnd(history.log.lastTerm(), history.log.lastIndex()))));
+                        List.of(new PeerMessage.LogEnd(history.log.lastTerm(), history.log.lastIndex())),
+                        candidacy.isReplaying()));
     }
 }

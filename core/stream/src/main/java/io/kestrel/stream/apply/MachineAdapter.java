@@ -17,7 +17,10 @@ import io.kestrel.stream.buffer.Buffers;
 import io.kestrel.stream.buffer.MessageBuffer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -25,9 +28,10 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The loop's side of an {@link Interpreter}. What commands did reaches buffers and proposers only in {@link #deliver}, and
+ * The loop's side of an {@link Interpreter}. What commands did reaches readers and proposers only in {@link #release}, and
  * all that an order's path reads here is as of then.
  */
 public final class MachineAdapter implements StateMachine {
@@ -39,18 +43,37 @@ public final class MachineAdapter implements StateMachine {
         void onApplied(Applied applied);
 
         default void onCommit(long index, long nowNs) {}
+
+        default void onReleased(long index) {}
     }
+
+    /**
+     * What a stretch did, until it is released.
+     *
+     * @param inlets all of them, if there may be others than before
+     * @param waiting what is to run then
+     */
+    private record Delivery(
+            long index,
+            List<PendingOutputs.Written> outputs,
+            List<Applied> commands,
+            @Nullable List<NodeStatus.Input> inlets,
+            List<Runnable> waiting) {}
 
     private final ComputeWorker worker;
     private final Buffers buffers;
     private final Function<Outboxes, Machine> factory;
     private final Observer observer;
     private final List<Applied> undelivered = new ArrayList<>();
+    private final Deque<Delivery> held = new ArrayDeque<>();
     private final NavigableMap<String, Inlet> inlets = new TreeMap<>();
+    private final Set<String> deliveredInlets = new HashSet<>();
     private Set<Identity> revoked = Set.of();
     private Interpreter state;
     private IntConsumer onRules = version -> {};
     private long appliedIndex;
+    private long deliveredIndex;
+
     private int deliveredRules;
 
     public MachineAdapter(
@@ -155,22 +178,41 @@ public final class MachineAdapter implements StateMachine {
     @Override
     public void deliver() {
         deliverRules();
-        state.outputs.deliverTo(buffers);
+        // Refusing a key need not wait.
         if (revoked.size() != state.revoked.size()) {
             revoked = Set.copyOf(state.revoked);
         }
         for (Applied applied : undelivered) {
-            appliedIndex = applied.index();
+            deliveredIndex = applied.index();
             if (applied.inlet() != null) {
-                inlets.put(applied.inlet().name(), new Inlet(applied.inlet()));
+                deliveredInlets.add(applied.inlet().name());
             }
-            observer.onApplied(applied);
         }
-        undelivered.clear();
         // New rules may forget inlets.
-        if (inlets.size() != state.inletCount()) {
-            copyInlets();
+        List<NodeStatus.Input> others = deliveredInlets.size() != state.inletCount() ? deliverInlets() : null;
+        held.addLast(new Delivery(
+                deliveredIndex, state.outputs.deliverTo(buffers), List.copyOf(undelivered), others, new ArrayList<>()));
+        undelivered.clear();
+    }
+
+    @Override
+    public void release(long index) {
+        while (!held.isEmpty() && held.getFirst().index <= index) {
+            Delivery next = held.removeFirst();
+            next.outputs.forEach(PendingOutputs.Written::release);
+            for (Applied applied : next.commands) {
+                appliedIndex = applied.index();
+                if (applied.inlet() != null) {
+                    inlets.put(applied.inlet().name(), new Inlet(applied.inlet()));
+                }
+                observer.onApplied(applied);
+            }
+            if (next.inlets != null) {
+                copyInlets(next.inlets);
+            }
+            next.waiting.forEach(Runnable::run);
         }
+        observer.onReleased(index);
     }
 
     @Override
@@ -201,7 +243,12 @@ public final class MachineAdapter implements StateMachine {
 
     @Override
     public void makeDurable(WritePace pace, Runnable done) {
-        buffers.makeDurable(pace, done);
+        Runnable sync = () -> buffers.makeDurable(pace, done);
+        if (held.isEmpty()) {
+            sync.run();
+        } else {
+            held.getLast().waiting.add(sync);
+        }
     }
 
     @Override
@@ -230,10 +277,18 @@ public final class MachineAdapter implements StateMachine {
     private void replace(Interpreter restored, Positions positions) {
         state.machine.discard();
         state = restored;
+        held.clear();
         deliverRules();
         state.outputs.restore(buffers, positions);
         revoked = Set.copyOf(state.revoked);
-        copyInlets();
+        copyInlets(deliverInlets());
+    }
+
+    private List<NodeStatus.Input> deliverInlets() {
+        List<NodeStatus.Input> all = state.inputs();
+        deliveredInlets.clear();
+        all.forEach(input -> deliveredInlets.add(input.name()));
+        return all;
     }
 
     private void deliverRules() {
@@ -244,8 +299,8 @@ public final class MachineAdapter implements StateMachine {
         }
     }
 
-    private void copyInlets() {
+    private void copyInlets(List<NodeStatus.Input> inputs) {
         inlets.clear();
-        state.inputs().forEach(input -> inlets.put(input.name(), new Inlet(input)));
+        inputs.forEach(input -> inlets.put(input.name(), new Inlet(input)));
     }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.stream.apply;
 
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Position;
 import io.kestrel.stream.Outboxes;
 import io.kestrel.stream.PendingOutput;
 import io.kestrel.stream.Positions;
@@ -14,6 +15,13 @@ import java.util.function.BiConsumer;
 
 /** A machine's outboxes. They touch no buffer, file or socket, so any thread can apply while the loop publishes. */
 final class PendingOutputs implements Outboxes {
+    /** How far a delivery has filled a buffer. */
+    record Written(MessageBuffer buffer, Position end) {
+        void release() {
+            buffer.release(end);
+        }
+    }
+
     private final NavigableMap<String, PendingOutput> byName = new TreeMap<>();
     private final List<PendingOutput> changed = new ArrayList<>();
     private long digest;
@@ -73,12 +81,16 @@ final class PendingOutputs implements Outboxes {
         changed.clear();
     }
 
-    void deliverTo(Buffers buffers) {
+    List<Written> deliverTo(Buffers buffers) {
+        List<Written> written = new ArrayList<>(changed.size());
         for (PendingOutput output : changed) {
             digest += output.advanceDigest();
-            output.deliverTo(bufferOf(output, buffers));
+            MessageBuffer buffer = bufferOf(output, buffers);
+            output.deliverTo(buffer);
+            written.add(new Written(buffer, output.last()));
         }
         changed.clear();
+        return written;
     }
 
     private static MessageBuffer bufferOf(PendingOutput output, Buffers buffers) {

@@ -35,12 +35,16 @@ public final class Proposer implements MachineAdapter.Observer {
         }
     }
 
+    private record Answer(long index, Runnable send) {}
+
     private final Platform platform;
     private final Supplier<Leadership> replica;
     private final Stopwatch stopwatch;
     private final Writer out = new Writer();
     private final Deque<Waiter> uncommitted = new ArrayDeque<>();
     private final Deque<Waiter> waiters = new ArrayDeque<>();
+
+    private final Deque<Answer> answers = new ArrayDeque<>();
 
     private @Nullable Waiter told;
     private long appliedTimeMs;
@@ -82,6 +86,23 @@ public final class Proposer implements MachineAdapter.Observer {
         }
     }
 
+    /** Sends what has just been read from the machine, once a majority has computed that state. Losing the lead drops it. */
+    public void whenAgreed(Runnable send) {
+        long index = replica.get().unreleasedIndex();
+        if (index == 0) {
+            send.run();
+        } else {
+            answers.addLast(new Answer(index, send));
+        }
+    }
+
+    @Override
+    public void onReleased(long index) {
+        while (!answers.isEmpty() && answers.getFirst().index <= index) {
+            answers.removeFirst().send.run();
+        }
+    }
+
     /** See {@link Leadership#lineage}. */
     public Lineage lineage() {
         return replica.get().lineage();
@@ -114,6 +135,7 @@ public final class Proposer implements MachineAdapter.Observer {
     public void forget() {
         uncommitted.clear();
         waiters.clear();
+        answers.clear();
     }
 
     @Override

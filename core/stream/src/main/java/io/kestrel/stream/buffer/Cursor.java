@@ -62,18 +62,20 @@ public final class Cursor {
      * at hand. The block is valid until the buffer next changes.
      */
     public @Nullable Block next(long lastId, int maxBytes) {
-        Block page = id < Math.min(lastId, buffer.lastId()) ? locate() : null;
+        // The page may go on beyond what is released.
+        long throughId = Math.min(lastId, buffer.lastId());
+        Block page = id < throughId ? locate() : null;
         if (page == null) {
             return null;
         }
         Position after = requireNonNull(position);
         DirectBuffer messages = page.messages();
         int start = offset;
-        if (page.last().id() <= lastId && messages.capacity() - start <= maxBytes) {
+        if (page.last().id() <= throughId && messages.capacity() - start <= maxBytes) {
             offset = messages.capacity();
             position = page.last();
         } else {
-            position = walk(page, after, lastId, start + maxBytes);
+            position = walk(page, after, throughId, start + maxBytes);
         }
         id = position.id();
         return new Block(after, position, new UnsafeBuffer(messages, start, offset - start));

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One node's copy of a stream: the page being written, a ring of recent pages, and segment files behind them. A lost or
- * damaged segment leaves a hole, which a {@link Repairer} fills from a peer.
+ * damaged segment leaves a hole, which a {@link Repairer} fills from a peer. For its readers, it ends with the last message
+ * that has been released.
  */
 public final class MessageBuffer {
     private final String name;
@@ -43,6 +44,7 @@ public final class MessageBuffer {
 
     private Writer open = new Writer();
     private Position openAfter = Position.START;
+    private Position written = Position.START;
     private Position last = Position.START;
 
     private Position trimmed = Position.START;
@@ -73,24 +75,28 @@ public final class MessageBuffer {
 
     /** Takes a copy of the next messages. A page ends with the message that fills it. */
     public void append(Block block) {
-        if (!block.after().equals(last)) {
-            throw new IllegalStateException(name + " ends at " + last + ", not " + block.after());
+        if (!block.after().equals(written)) {
+            throw new IllegalStateException(name + " ends at " + written + ", not " + block.after());
         }
         DirectBuffer messages = block.messages();
         int from = 0;
         while (open.length() + messages.capacity() - from >= pageBytes) {
             int to = from;
-            long id = last.id();
+            long id = written.id();
             for (; open.length() + to - from < pageBytes; id++) {
                 to += 1 + (messages.getByte(to) & 0xFF);
             }
             open.bytes(messages, from, to - from);
-            last = new Position(id, Checksum.extend(last.checksum(), messages, from, to - from));
+            written = new Position(id, Checksum.extend(written.checksum(), messages, from, to - from));
             from = to;
             seal();
         }
         open.bytes(messages, from, messages.capacity() - from);
-        last = block.last();
+        written = block.last();
+    }
+
+    public void release(Position through) {
+        last = through.id() > last.id() ? through : last;
     }
 
     public long lastId() {
@@ -112,7 +118,7 @@ public final class MessageBuffer {
 
     /** The size of what is not yet trimmed, to the nearest page. */
     public long heldBytes() {
-        return trimmedId() == lastId() ? 0 : pagedBytes + open.length();
+        return trimmedId() == written.id() ? 0 : pagedBytes + open.length();
     }
 
     /** The highest trim that keeps at least this many bytes. */
@@ -126,7 +132,7 @@ public final class MessageBuffer {
             }
             id = page.lastId;
         }
-        return id;
+        return Math.min(id, lastId());
     }
 
     public long diskReads() {
@@ -138,6 +144,8 @@ public final class MessageBuffer {
     }
 
     public void trim(Position through) {
+        // The leader that proposed it had released as much.
+        release(through);
         trimmed = through;
         dropTrimmed();
     }
@@ -159,6 +167,7 @@ public final class MessageBuffer {
         }
         deleteUnreadable(bad -> bad.lastId > newLast.id());
         openAfter = newLast;
+        written = newLast;
         last = newLast;
         markedId = lastId();
         mayHaveHoles = true;
@@ -168,7 +177,7 @@ public final class MessageBuffer {
     /** Ends the open page for a snapshot, and returns the last ID. */
     long mark() {
         seal();
-        markedId = lastId();
+        markedId = written.id();
         dropTrimmed();
         return markedId;
     }
@@ -233,11 +242,11 @@ public final class MessageBuffer {
     void seal() {
         if (open.length() > 0) {
             Writer full = open;
-            Block block = new Block(openAfter, last(), new UnsafeBuffer(full.view()));
+            Block block = new Block(openAfter, written, new UnsafeBuffer(full.view()));
             open = spare.isEmpty()
                     ? new Writer(Math.min(full.length(), pageBytes) + 2 * Writer.MAX_MESSAGE_BYTES)
                     : spare.removeLast().clear();
-            openAfter = last;
+            openAfter = written;
             keep(block, full);
             dropTrimmed();
         }
@@ -265,7 +274,7 @@ public final class MessageBuffer {
     /** The messages still being written, if message {@code afterId + 1} is or will be among them. */
     @Nullable
     Block openFrom(long afterId) {
-        return afterId >= openAfter.id() ? new Block(openAfter, last(), open.view()) : null;
+        return afterId >= openAfter.id() ? new Block(openAfter, written, open.view()) : null;
     }
 
     /** The finished page that holds message {@code afterId + 1}, or null in a hole. */

@@ -159,7 +159,7 @@ public final class LeaderDesk {
         Machine machine = adapter.machine();
         String refusal = machine.vet(session.link.identity(), call.query(), call.body());
         if (!refusal.isEmpty()) {
-            session.send(new NodeMessage.Rejected(number, refusal));
+            sendWhenAgreed(session, new NodeMessage.Rejected(number, refusal), refusal.length());
             return;
         }
         int bytes = call.body().capacity();
@@ -218,14 +218,15 @@ public final class LeaderDesk {
     /** A query changes nothing, so whatever goes wrong in one need cost nobody else anything. */
     private void query(CallerSession session, long call, DirectBuffer body) {
         try {
-            reply(session, call, adapter.machine().onQuery(body));
+            DirectBuffer answer = Writer.copyOf(adapter.machine().onQuery(body));
+            sendWhenAgreed(session, new NodeMessage.Reply(call, answer), answer.capacity());
         } catch (RuntimeException e) {
             session.send(new NodeMessage.Rejected(call, "the query failed: " + e));
         }
     }
 
-    private static void reply(CallerSession session, long call, DirectBuffer body) {
-        session.send(new NodeMessage.Reply(call, body));
+    private void sendWhenAgreed(CallerSession session, NodeMessage answer, int bytes) {
+        proposer.whenAgreed(session.hold(answer, bytes));
     }
 
     private void proposeFor(

@@ -68,7 +68,7 @@ public final class OmsProgram implements Program {
         replies = new HeldReplies(node);
         clockReturns = new ClockReturns(node);
         // Gateways read reports from followers.
-        node.replica().shareCommits();
+        node.replica().serveFromFollowers();
         addIntakes();
     }
 

@@ -65,6 +65,7 @@ public final class CallerSession {
     private final Deque<Runnable> queries = new ArrayDeque<>();
     private final Set<Long> awaitingLog = new LinkedHashSet<>();
     private long waitingBytes;
+    private long heldBytes;
     private boolean due;
     private boolean paused;
     private boolean heldBack;
@@ -105,6 +106,17 @@ public final class CallerSession {
 
     public void onAnswered(int bodyBytes) {
         unansweredBytes -= bodyBytes + OVERHEAD_BYTES;
+    }
+
+    /** Keeps an answer, which counts against the link's window, and returns what sends it. */
+    public Runnable hold(NodeMessage answer, int bodyBytes) {
+        heldBytes += bodyBytes + OVERHEAD_BYTES;
+        return () -> {
+            heldBytes -= bodyBytes + OVERHEAD_BYTES;
+            if (!closed) {
+                send(answer);
+            }
+        };
     }
 
     /** Has a frame handled in the key's own time. */
@@ -154,15 +166,17 @@ public final class CallerSession {
         batches.clear();
         queries.clear();
         unansweredBytes = 0;
+        heldBytes = 0;
     }
 
     boolean canWork() {
-        return !queries.isEmpty() || frames.isEmpty() || (!heldBack && unansweredBytes < WINDOW_BYTES);
+        return heldBytes < WINDOW_BYTES
+                && (!queries.isEmpty() || frames.isEmpty() || (!heldBack && unansweredBytes < WINDOW_BYTES));
     }
 
     /** Does one job, and returns an estimate of its cost. */
     long work() {
-        long bytes = -sentBytes;
+        long bytes = -sentBytes - heldBytes;
         long unansweredBefore = unansweredBytes;
         try {
             if (!queries.isEmpty()) {
@@ -184,7 +198,7 @@ public final class CallerSession {
         due = false;
         queue();
         return NS_PER_JOB
-                + (bytes + sentBytes) * NS_PER_BYTE
+                + (bytes + sentBytes + heldBytes) * NS_PER_BYTE
                 + (unansweredBytes > unansweredBefore ? NS_PER_REQUEST : 0);
     }
 

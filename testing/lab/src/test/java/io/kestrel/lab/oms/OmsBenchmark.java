@@ -167,6 +167,7 @@ final class OmsBenchmark {
         for (adapter.deliver(); adapter.isPaused(); adapter.deliver()) {
             adapter.resume();
         }
+        adapter.release(index);
     }
 
     private void evictCaches() {

@@ -190,6 +190,7 @@ class BusSharesTest {
     private Applied apply(LogCommand command) {
         adapter.apply(applied.size() + 1L, 1, LogCommand.CODEC.encode(command));
         adapter.deliver();
+        adapter.release(Long.MAX_VALUE);
         return applied.get(applied.size() - 1);
     }
 

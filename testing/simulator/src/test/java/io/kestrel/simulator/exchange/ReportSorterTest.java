@@ -126,7 +126,9 @@ class ReportSorterTest {
             long id = buffer.lastId() + 1;
             Writer report = new Writer();
             report.beginMessage().varint(id % ACCOUNTS).varint(id).endMessage();
-            buffer.append(Block.of(buffer.last(), 1, report.view()));
+            Block block = Block.of(buffer.last(), 1, report.view());
+            buffer.append(block);
+            buffer.release(block.last());
         }
     }
 

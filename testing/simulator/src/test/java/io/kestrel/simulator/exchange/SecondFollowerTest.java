@@ -196,14 +196,14 @@ public class SecondFollowerTest {
     @Test
     void aLoopPollsLessOftenOnlyWhileAnswersAreSlow() {
         Seat alice = settled();
-        // Three simulated commits take 2 to 4.6 ms.
-        assertThat(pollIntervalAfterTrading(alice)).isBetween(170 * World.MICROS, 385 * World.MICROS);
+        // Three simulated commits, each confirmed by a follower, take 2 to 4.7 ms.
+        assertThat(pollIntervalAfterTrading(alice)).isBetween(170 * World.MICROS, 394 * World.MICROS);
 
         floor.world.network().delay(floor.gatewayHost, leader(), 30 * World.MILLIS);
         assertThat(pollIntervalAfterTrading(alice)).isBetween(395 * World.MICROS, 400 * World.MICROS);
 
         floor.world.network().delay(floor.gatewayHost, leader(), 0);
-        assertThat(pollIntervalAfterTrading(alice)).isLessThan(385 * World.MICROS);
+        assertThat(pollIntervalAfterTrading(alice)).isLessThan(394 * World.MICROS);
     }
 
     private long pollIntervalAfterTrading(Seat seat) {

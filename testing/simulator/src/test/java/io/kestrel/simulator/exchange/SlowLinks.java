@@ -46,14 +46,19 @@ record SlowLinks(Exchange exchange) {
 
     /** From an order to its trade in the ledger. */
     long toLedgerNs() {
-        return toSettlementNs() + along("oms", "bus", "bus", "bus", "ledger");
+        return toSettlementNs() + along("oms", "bus", "ledger") + within("bus");
     }
 
-    /** A commit is two steps within a group. */
     private long toSettlementNs() {
-        return along("traders", "gateway", "oms", "oms", "oms", "matching", "matching", "matching")
-                + Math.max(along("matching", "oms"), along("matching", "bus", "bus", "bus", "oms"))
-                + along("oms", "oms", "oms");
+        return along("traders", "gateway", "oms", "matching")
+                + within("matching")
+                + Math.max(along("matching", "oms"), along("matching", "bus", "oms") + within("bus"))
+                + 2 * within("oms");
+    }
+
+    /** A commit is two steps within a group, and the agreement on its outcome two more. */
+    private long within(String kind) {
+        return 4 * along(kind, kind);
     }
 
     /** Each step counts with its slowest link, since a stream's messages wait for those before them. */
