@@ -14,6 +14,8 @@ import io.kestrel.protocol.machine.MatchingCall;
 import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first group's settings, when its survivor lacks the last changes. */
 class LostSettingsTest {
@@ -22,8 +24,9 @@ class LostSettingsTest {
 
     private Exchange exchange = new Exchange(2, 2, 4);
 
-    @Test
-    void aForcedAdmissionReplacesSettingsThatOnlyTheSecondGroupKept() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecoveryReplacesSettingsThatOnlyTheSecondGroupKept(boolean promoted) {
         exchange.matcher(1).onCommand(MatchingCall.CODEC.encode(new MatchingCall.Meet(2)), 1);
         exchange.drain();
         oms(2).apply(new OmsChange.CopySettings(List.of(
@@ -31,9 +34,16 @@ class LostSettingsTest {
                 new Settings.OfMarket(1, 9, new MarketRules(SIZES, 0, Phase.CONTINUOUS, false)))));
         long history = oms(2).venue().nextAuditNumber();
 
-        oms(1).machine.startEra(1_800_000_000, oms(1).timeMs);
+        if (promoted) {
+            oms(1).machine.startGeneration(2);
+        }
+        oms(1).machine.startEra(promoted ? 0 : 1_800_000_000, oms(1).timeMs);
         exchange.drain();
 
+        if (promoted) {
+            KnownBug.expectFailure("admin-4", "5 bps", () -> assertThat(fees(2)).isEqualTo(fees(1)));
+            return;
+        }
         assertThat(fees(2)).isEqualTo(fees(1));
         assertThat(listings(2)).isEqualTo(listings(1));
         assertThat(oms(2).venue().nextAuditNumber()).isEqualTo(history + 2);

@@ -19,6 +19,7 @@ import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -164,6 +165,25 @@ class BrokerLoginsTest {
         assertThat(TestStream.decode(changes.block(before, changes.lastId()), Change.CODEC::read))
                 .map(change -> BrokerClaim.keyIn(((Change.Operated) change.event()).action()))
                 .containsExactly(Optional.of(BROKER));
+    }
+
+    @Test
+    void theSixthRulesRestateEarlierClaims() {
+        TestOms old = Exchange.underRules(5, 1, 1, 3).groupOf(1);
+        old.apply(new OmsChange.AddAccounts(KEY));
+        long next = old.venue().lastReportId() + 1;
+        old.submit(batch -> Submission.brokerLogin(batch, KEY, KEY, 1, ANN, ANN, TAKE_OVER, next));
+        TestStream changes = old.stream("changes-1");
+        long before = changes.lastId();
+
+        old.machine.startRules(6, old.timeMs);
+
+        KnownBug.expectFailure(
+                "admin-7",
+                "restated claims",
+                () -> assertThat(changes.lastId() - before)
+                        .as("restated claims")
+                        .isOne());
     }
 
     @Test
