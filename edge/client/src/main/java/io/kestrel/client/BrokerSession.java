@@ -92,8 +92,8 @@ public final class BrokerSession extends Conversation {
      * Copies a request for the account that it names, gives it that account's next number and the session's deadline, and sends it in
      * this cycle or once reconnected.
      *
-     * @return its number, or {@link #NOT_SENT} before the session is ready, after the end, and while
-     *     {@link TraderOptions#maxUnanswered} is reached
+     * @return its number, or {@link #NOT_SENT} before the session is ready, after the end, while
+     *     {@link TraderOptions#maxUnanswered} is reached, and while the listener has yet to hear that this number found no room
      */
     public long send(Request request) {
         return send(request, loop.platform.nanoTime());
@@ -105,12 +105,15 @@ public final class BrokerSession extends Conversation {
         if (!ready || ended || unanswered.count() >= options.maxUnanswered()) {
             return NOT_SENT;
         }
+        long name = nameOf(request.account, lastRequests[index] + 1);
+        if (placeByName.containsKey(name)) {
+            return NOT_SENT;
+        }
         flushSoon();
-        long name = nameOf(request.account, ++lastRequests[index]);
         long place = unanswered.add(request, deadlineAfter(sinceNs));
         placeByName.put(name, place);
         nameByPlace.put(place, name);
-        return lastRequests[index];
+        return ++lastRequests[index];
     }
 
     @Override
@@ -214,12 +217,29 @@ public final class BrokerSession extends Conversation {
         if (place == ABSENT || (answer.outcome == Outcome.TOO_OLD && place >= doubtedBefore)) {
             return;
         }
+        if (answer.kind != Report.Kind.MISNUMBERED || answer.lastRequest != 0) {
+            deliver(place, answer);
+        } else if (answer.request == 1) {
+            onNoRoom(answer);
+        }
+    }
+
+    /**
+     * The account has used no number, so none of the requests behind its first can take effect: they reach the group before any that
+     * is sent from now on. They share this answer. Their own are ignored, since by then their numbers may name other requests.
+     */
+    private void onNoRoom(Report refusal) {
+        long last = lastRequest(refusal.account);
+        lastRequests[indexOf(refusal.account)] = 0;
+        for (long request = 1; request <= last && !ended; request++) {
+            refusal.request = request;
+            deliver(placeByName.get(nameOf(refusal.account, request)), refusal);
+        }
+    }
+
+    private void deliver(long place, Report answer) {
         unanswered.remove(place);
         placeByName.remove(nameByPlace.remove(place));
-        // A group that has no room for a new account uses up none of its numbers.
-        if (answer.kind == Report.Kind.MISNUMBERED && answer.request == lastRequest(answer.account)) {
-            lastRequests[indexOf(answer.account)] = answer.lastRequest;
-        }
         listener.onAnswer(answer);
     }
 

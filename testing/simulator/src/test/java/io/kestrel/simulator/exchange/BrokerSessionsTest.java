@@ -1,5 +1,6 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.protocol.Capacity;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
 import static io.kestrel.simulator.exchange.TradingFloor.OTHER;
 import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
@@ -86,6 +87,44 @@ class BrokerSessionsTest {
             assertThat(desk.count(Report.Kind.FILL)).isPositive();
             assertThat(desk.losses).isZero();
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aBusyAccountThatFoundNoRoomTradesOnceThereIsSome(long seed) {
+        TradingFloor floor = new TradingFloor(1, AMPLE, AMPLE, seed);
+        floor.fillResendWindows();
+        List<Outcome> outcomes = new ArrayList<>();
+        BrokerSession session = floor.loop().openBroker(List.of(WATCHED, OTHER), KEY, PATIENT, new BrokerListener() {
+            @Override
+            public void onAnswer(Report answer) {
+                outcomes.add(answer.outcome);
+            }
+        });
+        floor.await("the broker is ready", session::isReady);
+        int sent = 0;
+        for (int afterRoom = 0; afterRoom < 50; afterRoom += sent > 50 && floor.exchange.operator().isIdle() ? 1 : 0) {
+            Request order = TradingFloor.request(true, TimeInForce.GTC);
+            order.account = FIRST_ACCOUNT;
+            order.quantity = ++sent;
+            assertThat(session.send(order)).isPositive();
+            if (sent == 50) {
+                floor.exchange.operator().change(1, new OmsChange.SetCapacity(Capacity.RESEND_WINDOWS, 0, false));
+            }
+            if (seed % 2 == 0 && sent == 50 + seed) {
+                (seed % 4 == 0 ? floor.gatewayHost : floor.exchange.gateways().get(0)).crash();
+            }
+            floor.world.runFor(World.MILLIS / 10);
+        }
+        floor.await("every request is answered", () -> session.unanswered() == 0);
+
+        assertThat(outcomes).hasSize(sent).containsOnly(Outcome.OVERLOADED, Outcome.ACCEPTED);
+        assertThat(floor.orders(FIRST_ACCOUNT))
+                .map(order -> (int) order.open())
+                .isEqualTo(IntStream.rangeClosed(1, sent)
+                        .filter(lots -> outcomes.get(lots - 1) == Outcome.ACCEPTED)
+                        .boxed()
+                        .toList());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.protocol.Capacity;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -133,6 +134,12 @@ final class TradingFloor {
     void change(int omsGroup, OmsChange change) {
         exchange.operator().change(omsGroup, change);
         await("the change is made", exchange.operator()::isIdle);
+    }
+
+    /** Leaves the first group no room for a further account's requests. */
+    void fillResendWindows() {
+        logOn(FIRST_ACCOUNT + 2, WATCHED).session.close();
+        change(1, new OmsChange.SetCapacity(Capacity.RESEND_WINDOWS, 1, false));
     }
 
     List<OmsReply.Order> orders(int account) {
