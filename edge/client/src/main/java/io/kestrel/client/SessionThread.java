@@ -129,10 +129,15 @@ final class SessionThread {
     }
 
     private void closeIfDue(long nowNs) {
-        if (closeByNs.isPresent() && (room.availablePermits() == maxUnanswered || nowNs - closeByNs.getAsLong() >= 0)) {
+        if (closeByNs.isPresent() && (isAllAnswered() || nowNs - closeByNs.getAsLong() >= 0)) {
             loop.close();
             end(new KestrelException(CLOSED));
         }
+    }
+
+    /** While the listener hears an answer, its room is free already, but its future is not complete. */
+    private boolean isAllAnswered() {
+        return room.availablePermits() == maxUnanswered && answers.isEmpty();
     }
 
     CompletableFuture<Trader.Answer> send(Request request) {

@@ -34,6 +34,28 @@ class TraderFuturesTest {
 
     @Test
     @Timeout(60)
+    void anAnswerAtWhichTheListenerClosesCompletesItsFuture() throws IOException {
+        var opened = new CompletableFuture<Trader>();
+        TraderListener closer = new TraderListener() {
+            @Override
+            public void onAnswer(Report answer) {
+                opened.join().close();
+            }
+        };
+        try (EventLoop gateway = EventLoop.server("gateway", keys, Tls.NONE, event -> {}, failure -> {});
+                Trader trader = Trader.connect(
+                        List.of(listen(gateway)),
+                        keys.issue(new Identity(Scope.TRADE, "1", 1)),
+                        Tls.NONE,
+                        TraderOptions.DEFAULT.withFirstRequest(LAST_REQUEST),
+                        closer)) {
+            opened.complete(trader);
+            assertThat(trader.buy(1, 1, 1, TimeInForce.GTC).join().request()).isEqualTo(LAST_REQUEST);
+        }
+    }
+
+    @Test
+    @Timeout(60)
     void tooOldAnswersOnlyAnEarlierRunsRequestAndLeavesThisRunsUnknown() throws IOException {
         try (EventLoop gateway = EventLoop.server("gateway", keys, Tls.NONE, event -> {}, failure -> {});
                 Trader trader = Trader.connect(
