@@ -1,5 +1,6 @@
 package io.kestrel.feed;
 
+import org.jspecify.annotations.Nullable;
 import io.kestrel.client.Book;
 import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.protocol.Band;
@@ -18,14 +19,15 @@ final class StatusView implements ChannelView {
     private final Book book;
     private final Consumer<Runnable> ask;
     private final Consumer<byte[]> out;
-    private Status published;
+
+    /** Null until matching has answered. Before that the book's standing is as old as its last page. */
+    private @Nullable Status published;
 
     StatusView(Listed listed, Book book, Consumer<Runnable> ask, Consumer<byte[]> out) {
         this.listed = listed;
         this.book = book;
         this.ask = ask;
         this.out = out;
-        published = now();
         onTick();
     }
 
@@ -42,15 +44,15 @@ final class StatusView implements ChannelView {
     @Override
     public void publish() {
         Status now = now();
-        if (!now.equals(published)) {
-            published = now;
-            out.accept(Frames.of(message()));
+        if (published != null && !now.equals(published)) {
+            out.accept(Frames.of(message(now)));
         }
+        published = now;
     }
 
     @Override
-    public SubscriberPage page(PageStart from, long waitedNs) {
-        return SubscriberPage.Part.only(message());
+    public @Nullable SubscriberPage page(PageStart from, long waitedNs) {
+        return published == null ? null : SubscriberPage.Part.only(message(published));
     }
 
     /** The reference moves with every trade, and says nothing without a band. */
@@ -65,8 +67,8 @@ final class StatusView implements ChannelView {
         return new Status(standing, uncrossing.price(), uncrossing.lots());
     }
 
-    private JsonMessage message() {
-        BookCall.Standing standing = published.standing;
+    private JsonMessage message(Status status) {
+        BookCall.Standing standing = status.standing;
         JsonMessage message = new JsonMessage(Channel.STATUS.label())
                 .put("symbol", listed.symbol())
                 .put("state", standing.state())
@@ -76,9 +78,9 @@ final class StatusView implements ChannelView {
             message.put("band_low", listed.price(Band.edge(standing.reference(), standing.bandBps(), false)))
                     .put("band_high", listed.price(high));
         }
-        if (published.lots != 0) {
-            message.put("indicative_price", listed.price(published.price))
-                    .put("indicative_quantity", listed.quantity(published.lots));
+        if (status.lots != 0) {
+            message.put("indicative_price", listed.price(status.price))
+                    .put("indicative_quantity", listed.quantity(status.lots));
         }
         return message;
     }
