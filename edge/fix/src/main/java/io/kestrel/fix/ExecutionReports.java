@@ -33,7 +33,7 @@ record ExecutionReports(Tickets tickets, Replies replies) {
     /** The message that the report gives, if any. */
     @Nullable
     Reply apply(Report report) {
-        Ticket ticket = tickets.unfinished(report.request);
+        Ticket ticket = report.kind.isAnswer() || report.kind == Report.Kind.MISSED ? tickets.takeUp(report.request) : null;
         return switch (report.kind) {
             case ACCEPTED -> ticket == null ? null : onAccepted(ticket, report);
             case REFUSED -> ticket == null ? null : refuse(ticket, report);
@@ -77,6 +77,7 @@ record ExecutionReports(Tickets tickets, Replies replies) {
             }
         } else {
             ticket.end(OrdStatus.DONE_FOR_DAY);
+            ticket.givenUp = !ticket.isOrder();
         }
         tickets.put(ticket);
         return ticket.isOrder() ? replies.execution(ticket, ExecType.ORDER_STATUS) : null;
@@ -251,6 +252,7 @@ record ExecutionReports(Tickets tickets, Replies replies) {
 
     /** This session's request that named the order, if that is why it changed. */
     private @Nullable Ticket causeOf(Report report) {
+        tickets.takeUp(report.cause);
         Ticket next = tickets.nextAimedAt(report.request);
         if (next == null) {
             return null;

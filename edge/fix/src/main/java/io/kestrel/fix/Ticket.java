@@ -58,6 +58,8 @@ final class Ticket {
     long sequence;
     /** Whether nothing more will be reported about it. */
     boolean done;
+    /** It is done only because reports were lost, so it may in truth be waiting for matching. */
+    boolean givenUp;
 
     /** The first request of the order's chain of replaces. Zero until a replace has entered its order. */
     long orderId;
@@ -196,7 +198,7 @@ final class Ticket {
         boolean mayBeEntered = deadlineMs != 0 && !accepted && !done;
         TEXT.write(clOrdId, out);
         TEXT.write(origClOrdId, out);
-        out.u8((moreParts ? 1 : 0) | (done ? 2 : 0) | (market ? 4 : 0) | (accepted ? 8 : 0) | (bareId ? 0 : 16))
+        out.u8((moreParts ? 1 : 0) | (done ? 2 : 0) | (market ? 4 : 0) | (accepted ? 8 : 0) | (bareId ? 0 : 16) | (givenUp ? 32 : 0))
                 .varint(orderId);
         if (isOrder()) {
             TEXT.write(liveClOrdId, out).u8(status).varint(amendment);
@@ -224,6 +226,7 @@ final class Ticket {
         ticket.market = (flags & 4) != 0;
         ticket.accepted = (flags & 8) != 0;
         ticket.bareId = (flags & 16) == 0;
+        ticket.givenUp = (flags & 32) != 0;
         ticket.orderId = in.varint();
         if (ticket.isOrder()) {
             ticket.liveClOrdId = TEXT.read(in);

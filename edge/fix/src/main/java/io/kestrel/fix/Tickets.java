@@ -159,6 +159,22 @@ final class Tickets {
         finished.pack();
     }
 
+    /** The unfinished ticket of a request that a report names. The report shows that one which was given up is still under way. */
+    @Nullable
+    Ticket takeUp(long number) {
+        Ticket ticket = get(number);
+        if (ticket != null && ticket.givenUp) {
+            finished.withdraw(number);
+            ticket.archived = false;
+            ticket.givenUp = false;
+            ticket.done = false;
+            // Either this report is its answer, or that has been lost.
+            ticket.accepted = true;
+            put(ticket);
+        }
+        return unfinished.get(number);
+    }
+
     /** Remembers a request that the gateway has rejected, and the order that it named. */
     void putRejected(Ticket ticket, @Nullable Ticket order) {
         put(ticket.asRejected(++lastRejected, order));

@@ -444,6 +444,51 @@ class FixSessionTest {
         assertAre(firm.read("B8"), "35=B", "150=I 37=1-3 11=theirs 39=1 38=5 151=4");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void requestsThatOutlastLostReportsAreAnswered(boolean answerIsLost, boolean reconnects) throws Exception {
+        firm.logOn(RESET).buy("11=a").buy("11=b").read("");
+        firm.answer(ACCEPTED);
+        firm.answer(ACCEPTED);
+        firm.send("G", "55=I1 54=1 40=2 44=1 38=6 11=a2 41=a")
+                .send("F", "55=I1 54=1 11=bx 41=b")
+                .send("q", "11=m 530=7")
+                .read("");
+        firm.lastRequest = 5;
+        firm.keeper.onApplied(5);
+        firm.conversation().onReportsLost();
+        var open = List.of(new OmsReply.Order(1, 1, true, 1, 1, 0, 0), new OmsReply.Order(2, 1, true, 1, 1, 0, 0));
+        firm.conversation()
+                .onSnapshot(new TraderMessage.Snapshot(5, ++firm.lastReport, 0, open, List.of(), false, List.of()));
+        assertAre(firm.read("8r"), "150=I 11=a", "150=I 11=b");
+        if (reconnects) {
+            firm.logOn("").read("");
+        }
+
+        if (!answerIsLost) {
+            firm.report(reportOf(ACCEPTED, 3, 0));
+        }
+        firm.report(reportOf(Report.Kind.AMENDED, 1, 3));
+        firm.report(reportOf(ACCEPTED, 4, 0));
+        firm.report(reportOf(Report.Kind.CANCELLED, 2, 4));
+        firm.report(reportOf(ACCEPTED, 5, 0));
+
+        assertAre(firm.read("8r"), "150=5 11=a2 41=a", "150=4 11=bx 41=b", "35=r 11=m");
+        assertAre(firm.send("G", "55=I1 54=1 40=2 44=1 38=5 11=a3 41=a2").read("9"));
+    }
+
+    private static Report reportOf(Report.Kind kind, long request, long cause) {
+        Report report = new Report();
+        report.kind = kind;
+        report.request = request;
+        report.cause = cause;
+        report.instrument = 1;
+        report.orderPrice = 1;
+        report.quantity = 1;
+        report.open = 6;
+        return report;
+    }
+
     @Test
     void aNoticeIsNotSentAgain() throws Exception {
         firm.logOn(RESET).conversation().onMarket(new MarketChange(1, TradingState.HALTED, Phase.CONTINUOUS, 1));
