@@ -176,6 +176,10 @@ public final class Report {
     /** Whether the filled order was resting. */
     @Head(bit = 5, in = "FILL")
     public boolean maker;
+
+    /** An amend has lowered the order's total to what has filled. From the sixth rules on, where answers describe their orders. */
+    @Head(bit = 5, in = "CANCELLED")
+    public boolean amendedToFilled;
     /** The request that cancelled or reduced the order, which may be its own. Zero if unknown, or a disconnect. */
     @Wire(
             at = 19,

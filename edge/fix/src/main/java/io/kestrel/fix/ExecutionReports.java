@@ -191,6 +191,9 @@ record ExecutionReports(Tickets tickets, Replies replies) {
             filled.request.price = cause.request.hasPrice() ? cause.request.price : report.orderPrice;
             return replaced(filled, cause, report);
         }
+        if (report.amendedToFilled && cause == null) {
+            return restated(updated(report, 0), report);
+        }
         Ticket order = updated(report, report.quantity);
         if (cause != null && cause.request.action == Action.REPLACE) {
             order.end(Ticket.REPLACED);
@@ -211,13 +214,14 @@ record ExecutionReports(Tickets tickets, Replies replies) {
     private Reply onAmended(Report report) {
         Ticket order = updated(report, report.open);
         Ticket cause = causeOf(report);
-        if (cause == null) {
-            keep(order);
-            Reply restated = replies.execution(order, ExecType.RESTATED, report);
-            restated.setInt(ExecRestatementReason.FIELD, ExecRestatementReason.OTHER);
-            return restated;
-        }
-        return replaced(order, cause, report);
+        return cause == null ? restated(order, report) : replaced(order, cause, report);
+    }
+
+    private Reply restated(Ticket order, Report report) {
+        keep(order);
+        Reply restated = replies.execution(order, ExecType.RESTATED, report);
+        restated.setInt(ExecRestatementReason.FIELD, ExecRestatementReason.OTHER);
+        return restated;
     }
 
     private Reply replaced(Ticket order, Ticket cause, Report report) {

@@ -48,6 +48,29 @@ class DropCopyTest {
         }
     }
 
+    @Test
+    @Timeout(300)
+    void anOrderThatIsAmendedDownToItsFillsIsFilled(@TempDir Path folder) throws Exception {
+        try (var test = new TestCluster(folder.resolve("cluster"));
+                Cluster cluster = test.up("--replicas 1").open();
+                var buyer = OpenVenueTest.logOn(cluster, cluster.tradeKey(1), "");
+                var seller = OpenVenueTest.logOn(cluster, cluster.tradeKey(2), "");
+                var copy = dropCopy(cluster)) {
+            test.ok("deposit --account 1 --asset 0 --amount 100000 --id cash");
+            test.ok("deposit --account 2 --asset 1 --amount 100000 --id stock");
+            copy.awaitLogon();
+            String terms = "'symbol':'I1','price':'100','quantity':";
+            buyer.send("{'type':'new','request':1,'side':'buy','client_order_id':'a'," + terms + "'10'}");
+            copy.expect("150=0 11=a");
+            seller.send("{'type':'new','request':1,'side':'sell'," + terms + "'4'}");
+            copy.expect("150=F 14=4");
+
+            buyer.send("{'type':'amend','request':2,'target':1,'client_order_id':'b'," + terms + "'4'}");
+
+            copy.expect("150=D 11=b 39=2 38=4 14=4 151=0");
+        }
+    }
+
     private static void refuseOrders(JsonTrader trader, StockInitiator copy) throws Exception {
         for (int report = 2; report <= 5; report++) {
             trader.expect("{'report':" + report + "}");

@@ -1,5 +1,6 @@
 package io.kestrel.oms.output;
 
+import io.kestrel.oms.tables.Amends;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 
@@ -37,6 +38,7 @@ public final class Reporter {
     private final VenueTable venue;
     private final MarketSettings markets;
     private final OpenOrders orders;
+    private final Amends amends;
     private final ClientOrderIds ids;
     private final Outbox outbox;
 
@@ -56,6 +58,7 @@ public final class Reporter {
         venue = state.venue;
         markets = state.markets;
         orders = state.orders;
+        amends = state.amends;
         ids = state.ids;
         this.outbox = outbox;
     }
@@ -142,7 +145,25 @@ public final class Reporter {
         boolean forgotten = cause == SentRequests.FORGOTTEN;
         report.cause = forgotten ? 0 : cause;
         report.sequence = forgotten && venue.hasRules4() ? result.sequence : 0;
-        sendExecution(report, order.account, result.request, result.timeMs);
+        if (describesOrders(order.account.address()) && isAmendOf(order, cause, reason)) {
+            sendAmendedToFilled(report, order.account, result, cause);
+        } else {
+            sendExecution(report, order.account, result.request, result.timeMs);
+        }
+    }
+
+    private boolean isAmendOf(OrderCursor order, long cause, CancelReason reason) {
+        return cause > 0 && reason == CancelReason.REQUESTED && amends.request(order.oldestAmend()) == cause && venue.hasRules6();
+    }
+
+    /** Like any amend that takes effect, it gives the order its ID, if it has one. */
+    private void sendAmendedToFilled(Report report, AccountCursor account, FlatResult result, long amend) {
+        if (ids.copy(account.slot(), amend, report).clientOrderId().isEmpty()) {
+            ids.copy(account.slot(), result.request, report);
+        }
+        report.amendedToFilled = true;
+        sendDescribed(report, account.address(), result.request, result.timeMs);
+        report.amendedToFilled = false;
     }
 
     /** Called once the order has its new terms. */
