@@ -1,5 +1,6 @@
 package io.kestrel.api;
 
+import java.util.concurrent.Semaphore;
 import static io.kestrel.api.ApiRoute.Access.ACCOUNT;
 import static java.util.Objects.requireNonNull;
 
@@ -36,6 +37,9 @@ final class AccountCalls {
 
     private final Supplier<Backend> backend;
 
+    /** A ledger lets one key have 16 calls waiting. */
+    private final Semaphore ledgerCalls = new Semaphore(12, true);
+
     private record Account(Backend backend, int number, OmsClient holder) {
         ObjectNode answer() {
             return JsonNodeFactory.instance.objectNode().put("account", number);
@@ -50,10 +54,10 @@ final class AccountCalls {
         return List.of(
                 route("/v1/balances", (account, fields) -> balances(account)),
                 route("/v1/orders", AccountCalls::orders, "after"),
-                route("/v1/closed-orders", AccountCalls::closedOrders, "from", "after", "limit"),
-                route("/v1/fills", AccountCalls::fills, "from", "after", "limit"),
-                route("/v1/busts", AccountCalls::busts, "from", "after", "limit"),
-                route("/v1/transfers", AccountCalls::transfers, "from", "after", "limit"));
+                history("/v1/closed-orders", AccountCalls::closedOrders),
+                history("/v1/fills", AccountCalls::fills),
+                history("/v1/busts", AccountCalls::busts),
+                history("/v1/transfers", AccountCalls::transfers));
     }
 
     private ApiRoute route(String path, BiFunction<Account, CallFields, JsonNode> call, String... fields) {
@@ -61,7 +65,28 @@ final class AccountCalls {
                 path,
                 ACCOUNT,
                 (caller, given) -> call.apply(admit(requireNonNull(caller).identity(), given), given),
-                Stream.concat(Stream.of("account"), Stream.of(fields)).toArray(String[]::new));
+                Stream.concat(Stream.of("account"), Stream.of(fields)).toArray(String[]::new))
+                .in((caller, given) -> laneOf(requireNonNull(caller).identity(), given));
+    }
+
+    /** The first group judges a key that is no account's. */
+    private String laneOf(Identity caller, CallFields fields) {
+        boolean own = caller.scope().isOfAccount();
+        String account = own ? caller.subject() : fields.optional("account").orElse("");
+        int group = account.matches("[0-9]{1,9}") ? backend.get().knownGroupOf(Integer.parseInt(account)) : 0;
+        return (own ? "oms-" : "oms-1 and oms-") + group;
+    }
+
+    private ApiRoute history(String path, BiFunction<Account, CallFields, JsonNode> call) {
+        BiFunction<Account, CallFields, JsonNode> inTurn = (account, fields) -> {
+            ledgerCalls.acquireUninterruptibly();
+            try {
+                return call.apply(account, fields);
+            } finally {
+                ledgerCalls.release();
+            }
+        };
+        return route(path, inTurn, "from", "after", "limit");
     }
 
     private Account admit(Identity caller, CallFields fields) {
@@ -146,7 +171,7 @@ final class AccountCalls {
             ObjectNode order = list.addObject()
                     .put("order", Long.toString(Results.REQUEST.of(row)))
                     .put("time", Results.TIME.of(row))
-                    .put("symbol", instrument.symbol())
+                    .put("symbol", catalogue.tradedAs(instrument))
                     .put("side", Results.SIDE.label(row))
                     .put("price", Catalogue.price(instrument, Results.ORDER_PRICE.of(row)))
                     .put("filled", Catalogue.quantity(instrument, Results.FILLED.of(row)))

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fields those that it takes: in the query of a GET, and in the body of a POST
  */
-record ApiRoute(String method, String path, Access access, Set<String> fields, Handler handler) {
+record ApiRoute(String method, String path, Access access, Set<String> fields, Handler handler, Lane lane) {
     enum Access {
         ANYONE,
         /** An account's key for its own, and a read or admin key for any. */
@@ -25,11 +25,23 @@ record ApiRoute(String method, String path, Access access, Set<String> fields, H
         JsonNode answer(@Nullable Key caller, CallFields fields) throws IOException;
     }
 
+    /** Names, without blocking, the groups that a call will wait for. Calls share their threads only with those of the same name. */
+    @FunctionalInterface
+    interface Lane {
+        String COMMON = "";
+
+        String of(@Nullable Key caller, CallFields fields);
+    }
+
+    ApiRoute in(Lane chosen) {
+        return new ApiRoute(method, path, access, fields, handler, chosen);
+    }
+
     static ApiRoute get(String path, Access access, Handler handler, String... fields) {
-        return new ApiRoute("GET", path, access, Set.of(fields), handler);
+        return new ApiRoute("GET", path, access, Set.of(fields), handler, (caller, given) -> Lane.COMMON);
     }
 
     static ApiRoute post(String path, Handler handler, String... fields) {
-        return new ApiRoute("POST", path, Access.ADMIN, Set.of(fields), handler);
+        return new ApiRoute("POST", path, Access.ADMIN, Set.of(fields), handler, (caller, given) -> Lane.COMMON);
     }
 }

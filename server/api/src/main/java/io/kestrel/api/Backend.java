@@ -1,5 +1,7 @@
 package io.kestrel.api;
 
+import io.kestrel.protocol.AccountRange;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -35,6 +37,7 @@ final class Backend {
 
     private final Recent<PastListings> pastListings;
     private final Map<OmsClient, RevocationCheck> revocations = new HashMap<>();
+    private final Map<Integer, List<AccountRange>> knownAccounts = new ConcurrentHashMap<>();
 
     Backend(Cluster cluster) {
         this.cluster = cluster;
@@ -59,9 +62,22 @@ final class Backend {
         }
     }
 
+    /** Zero unless an earlier {@link #holderOf} has shown it. It never waits. */
+    int knownGroupOf(int account) {
+        return knownAccounts.entrySet().stream()
+                .filter(group -> group.getValue().stream().anyMatch(range -> range.contains(account)))
+                .mapToInt(Map.Entry::getKey)
+                .findFirst()
+                .orElse(0);
+    }
+
     OmsClient holderOf(int account) {
         try {
-            return venue.holderOf(account);
+            OmsClient holder = venue.holderOf(account);
+            if (knownGroupOf(account) == 0) {
+                knownAccounts.put(venue.groups().indexOf(holder) + 1, holder.venue().accounts());
+            }
+            return holder;
         } catch (IllegalArgumentException e) {
             throw new Refusal(404, String.valueOf(e.getMessage()));
         }

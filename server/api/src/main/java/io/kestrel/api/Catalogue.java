@@ -1,5 +1,17 @@
 package io.kestrel.api;
 
+import java.util.Optional;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
@@ -14,24 +26,58 @@ import java.util.Map;
 /** The venue's instruments and assets at one time, by their numbers. */
 record Catalogue(
         Map<Integer, OmsReply.Listing> listings, Map<Integer, Asset> assets, Map<Integer, Integer> formerHolders) {
+    private static final long HEAD_START_MS = 250;
+    private static final ExecutorService READERS = Executors.newCachedThreadPool(new DefaultThreadFactory("catalogue", true));
+
+    /** Every group has each change that is complete. The first is preferred, so that answers agree about one that is not. */
     static Catalogue of(Venue venue) {
+        OmsClient first = venue.groups().get(0);
+        Future<Catalogue> firsts = READERS.submit(() -> of(first));
+        try {
+            try {
+                return firsts.get(HEAD_START_MS, TimeUnit.MILLISECONDS);
+            } catch (ExecutionException | TimeoutException e) {
+                return READERS.invokeAny(venue.groups().stream()
+                        .<Callable<Catalogue>>map(group -> group.equals(first) ? firsts::get : () -> ofLater(group))
+                        .toList());
+            }
+        } catch (ExecutionException e) {
+            throw new KestrelException("no group gives the instruments: " + e.getMessage(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new KestrelException("interrupted while reading the instruments", e);
+        }
+    }
+
+    private static Catalogue ofLater(OmsClient group) {
+        // A new group gets the market before its first account.
+        if (group.venue().accounts().isEmpty()) {
+            throw new KestrelException("a group without accounts may lack some instruments");
+        }
+        return of(group);
+    }
+
+    private static Catalogue of(OmsClient group) {
         var catalogue = new Catalogue(new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
-        for (OmsReply.Instruments page : Venue.pagesOf(venue.groups().get(0))) {
+        for (OmsReply.Instruments page : Venue.pagesOf(group)) {
             page.listings()
                     .forEach(listing ->
                             catalogue.listings.put(listing.instrument().id(), listing));
             page.moves().forEach(move -> catalogue.formerHolders.put(move.to(), move.from()));
         }
-        venue.assets().forEach(asset -> catalogue.assets.put(asset.id(), asset));
+        group.assets().forEach(asset -> catalogue.assets.put(asset.id(), asset));
         return catalogue;
     }
 
     Instrument instrument(String symbol) {
+        return find(symbol).orElseThrow(() -> new Refusal(404, "there is no instrument " + Refusal.quoted(symbol)));
+    }
+
+    Optional<Instrument> find(String symbol) {
         return listings.values().stream()
                 .map(OmsReply.Listing::instrument)
                 .filter(instrument -> instrument.symbol().equals(symbol))
-                .findFirst()
-                .orElseThrow(() -> new Refusal(404, "there is no instrument " + Refusal.quoted(symbol)));
+                .findFirst();
     }
 
     /** The instruments that have traded its pair under its symbol, in turn, and last itself. */
@@ -44,6 +90,16 @@ record Catalogue(
             }
         }
         return line;
+    }
+
+    /** The symbol under which an instrument has traded, although another may have taken that since. */
+    String tradedAs(Instrument instrument) {
+        OmsReply.Listing listing = listings.get(instrument.id());
+        return formerHolders.entrySet().stream()
+                .filter(move -> move.getValue() == instrument.id() && listing != null && listing.instrument().equals(instrument))
+                .map(move -> tradedAs(requireNonNull(listings.get(move.getKey())).instrument()))
+                .findFirst()
+                .orElse(instrument.symbol());
     }
 
     /** By its {@link #nameOf name}. */

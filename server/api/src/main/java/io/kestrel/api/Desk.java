@@ -19,7 +19,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.EnumMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -33,9 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a request's route, checks its key and its caller's share, and has a worker answer it. Call it on the sockets' one thread. */
 final class Desk implements AutoCloseable {
-    /** A ledger lets one key have 16 calls waiting. */
     private static final int WORKERS = 12;
-
     private static final int MOST_WAITING = 256;
     private static final String BEARER = "Bearer ";
 
@@ -47,19 +45,16 @@ final class Desk implements AutoCloseable {
     private final CallerLimits limits;
     private final Consumer<String> log;
 
-    /** Apart, so that callers with no key can hold up no account, and no account the back office. */
-    private final Map<ApiRoute.Access, ThreadPoolExecutor> workers = new EnumMap<>(ApiRoute.Access.class);
+    /** Apart, so that callers with no key can hold up no account, no account the back office, and no lost group another's callers. */
+    private final Map<Team, ThreadPoolExecutor> workers = new ConcurrentHashMap<>();
+
+    private record Team(ApiRoute.Access access, String lane) {}
 
     Desk(List<ApiRoute> routes, KeyCheck keys, int callsASecond, Consumer<String> log) {
         this.routes = routes;
         this.keys = keys;
         this.log = log;
         limits = new CallerLimits(callsASecond);
-        for (ApiRoute.Access access : ApiRoute.Access.values()) {
-            var waiting = new ArrayBlockingQueue<Runnable>(MOST_WAITING);
-            var threads = new DefaultThreadFactory("api", true);
-            workers.put(access, new ThreadPoolExecutor(WORKERS, WORKERS, 0, TimeUnit.SECONDS, waiting, threads));
-        }
     }
 
     /** Gives the response to {@code done}, on {@code thread}, which is the one that calls this. */
@@ -178,13 +173,20 @@ final class Desk implements AutoCloseable {
             CallerLimits.Share share,
             Executor thread,
             Consumer<FullHttpResponse> done) {
-        requireNonNull(workers.get(route.access())).execute(() -> {
+        var team = new Team(route.access(), route.lane().of(caller, fields));
+        workers.computeIfAbsent(team, unused -> newWorkers()).execute(() -> {
             FullHttpResponse response = answer(route, caller, fields);
             thread.execute(() -> {
                 share.onDone();
                 done.accept(response);
             });
         });
+    }
+
+    private static ThreadPoolExecutor newWorkers() {
+        var waiting = new ArrayBlockingQueue<Runnable>(MOST_WAITING);
+        var threads = new DefaultThreadFactory("api", true);
+        return new ThreadPoolExecutor(WORKERS, WORKERS, 0, TimeUnit.SECONDS, waiting, threads);
     }
 
     private FullHttpResponse answer(ApiRoute route, @Nullable Key caller, CallFields fields) {

@@ -1,5 +1,6 @@
 package io.kestrel.api;
 
+import java.util.Optional;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ final class Recent<T> {
     private final Supplier<T> source;
     private @Nullable Supplier<T> outcome;
     private long fetchedNs;
+    private volatile @Nullable T latest;
 
     Recent(Duration life, Supplier<T> source) {
         lifeNs = life.toNanos();
@@ -20,9 +22,15 @@ final class Recent<T> {
         return outcome == null || System.nanoTime() - fetchedNs > lifeNs ? fresh() : outcome.get();
     }
 
+    /** The last answer that was no failure, however old. It never waits. */
+    Optional<T> latest() {
+        return Optional.ofNullable(latest);
+    }
+
     synchronized T fresh() {
         try {
             T value = source.get();
+            latest = value;
             outcome = () -> value;
         } catch (RuntimeException e) {
             outcome = () -> {

@@ -101,6 +101,8 @@ class ApiTest {
         assertThat(ok("candles?symbol=ETH/EUR&interval=1d", "", "")).contains(day, "'count':3");
         assertThat(ok("tickers?symbol=ETH/EUR", "", "")).contains(day, "'count':3");
         assertThat(ok("tickers", "", "")).doesNotContain("RETIRED");
+        assertThat(parsed(ok("closed-orders", Keys.format(venue.cluster.tradeKey(1)), "")).findValuesAsText("symbol"))
+                .containsExactly("ETH/EUR", "ETH/EUR");
     }
 
     private String openAccount(String admin) throws Exception {
