@@ -210,6 +210,10 @@ public final class Report {
     @Head(bit = 4, in = "LOGGED_IN")
     public boolean inheritsProtection;
 
+    /** No login with a trade key will do until a broker's key is revoked. From the sixth rules on. */
+    @Head(bit = 4, in = "LOGIN_REFUSED")
+    public boolean heldByBroker;
+
     /**
      * Numbered kinds only: the Unix time of the log entry that decided it. It is zero in reports from 0.1.0, and a report
      * with zero is written as 0.1.0 wrote it.

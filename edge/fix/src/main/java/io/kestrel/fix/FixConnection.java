@@ -441,7 +441,8 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         conversation = null;
         room.hold(0);
         // After an outage the initiator's own abandoned logon may be the one that ousts this, so it must try again.
-        if (closed.cause() == CloseCause.SUPERSEDED || (open && closed.cause() != CloseCause.SILENT)) {
+        boolean ousted = closed.cause() == CloseCause.SUPERSEDED && !session().isHeldByBroker();
+        if (ousted || (open && closed.cause() != CloseCause.SILENT)) {
             server.loop().log("closing the FIX session of account " + session().account() + ": " + closed.detail());
         } else if (!open && !logon.isEmpty() && !closed.cause().isRetryable()) {
             writeText(refusal(closed).toString());

@@ -1,5 +1,8 @@
 package io.kestrel.cli;
 
+import java.util.concurrent.TimeUnit;
+import io.kestrel.platform.Scope;
+import io.kestrel.platform.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.Cluster;
@@ -68,6 +71,20 @@ class DropCopyTest {
             buyer.send("{'type':'amend','request':2,'target':1,'client_order_id':'b'," + terms + "'4'}");
 
             copy.expect("150=D 11=b 39=2 38=4 14=4 151=0");
+        }
+    }
+
+    @Test
+    @Timeout(300)
+    void itWorksForABrokersAccountWhoseTradeKeyIsToldWhyItDoesNot(@TempDir Path folder) throws Exception {
+        try (var test = new TestCluster(folder.resolve("cluster"));
+                Cluster cluster = test.up("--replicas 1").open()) {
+            OpenVenueTest.logOn(cluster, cluster.key(new Identity(Scope.BROKER, "1-2", 1)), "").close();
+            try (var trader = new StockInitiator(cluster, cluster.tradeKey(2));
+                    var copy = dropCopy(cluster)) {
+                copy.awaitLogon();
+                assertThat(trader.logouts.poll(1, TimeUnit.MINUTES)).startsWith("superseded");
+            }
         }
     }
 

@@ -58,6 +58,7 @@ public final class Session extends BaseSession {
     private boolean loginSent;
     private boolean loggedOn;
     private boolean inheritsProtection;
+    private boolean heldByBroker;
     private long number;
 
     /** The last number used, counting requests that are still on their way to order management. */
@@ -96,6 +97,11 @@ public final class Session extends BaseSession {
     @Override
     public boolean cancelsOnDisconnect() {
         return inheritsProtection || super.cancelsOnDisconnect();
+    }
+
+    /** Whether that is why its logon was refused. */
+    public boolean isHeldByBroker() {
+        return heldByBroker;
     }
 
     /** Whether its key only watches the account. */
@@ -449,6 +455,7 @@ public final class Session extends BaseSession {
             case LOGGED_IN -> onLoggedIn(report, reader.id());
             case LOGIN_REFUSED, SESSION_ENDED -> {
                 if (report.token == logon.token()) {
+                    heldByBroker = report.heldByBroker;
                     end(report.outcome);
                 }
             }

@@ -276,6 +276,12 @@ public final class Reporter {
         sendToSession(Kind.MISNUMBERED, accountId, 0, 0);
     }
 
+    public void refuseForBroker(int accountId, long token) {
+        other.heldByBroker = venue.hasRules6();
+        shutOut(Kind.LOGIN_REFUSED, accountId, token, Outcome.FENCED);
+        other.heldByBroker = false;
+    }
+
     /** Refuses a login, or ends the session that it started. */
     public void shutOut(Kind kind, int accountId, long token, Outcome cause) {
         other.kind = kind;

@@ -110,6 +110,10 @@ public final class Logins {
 
     private void onLogin(Submission login) {
         Outcome outcome = judge(login);
+        if (outcome == Outcome.FENCED && brokers.hold(login.account)) {
+            reporter.refuseForBroker(login.account, login.token);
+            return;
+        }
         if (outcome != Outcome.ACCEPTED) {
             reporter.shutOut(Kind.LOGIN_REFUSED, login.account, login.token, outcome);
             return;
