@@ -103,15 +103,17 @@ class BrokerSessionsTest {
         });
         floor.await("the broker is ready", session::isReady);
         int sent = 0;
-        for (int afterRoom = 0; afterRoom < 50; afterRoom += sent > 50 && floor.exchange.operator().isIdle() ? 1 : 0) {
+        for (int afterRefusal = 0, afterRoom = 0; afterRoom < 100; ) {
             Request order = TradingFloor.request(true, TimeInForce.GTC);
             order.account = FIRST_ACCOUNT;
             order.quantity = ++sent;
             assertThat(session.send(order)).isPositive();
-            if (sent == 50) {
+            afterRefusal += outcomes.isEmpty() ? 0 : 1;
+            afterRoom += afterRefusal > 50 && floor.exchange.operator().isIdle() ? 1 : 0;
+            if (afterRefusal == 50) {
                 floor.exchange.operator().change(1, new OmsChange.SetCapacity(Capacity.RESEND_WINDOWS, 0, false));
             }
-            if (seed % 2 == 0 && sent == 50 + seed) {
+            if (seed % 2 == 0 && afterRefusal == 50 + seed) {
                 (seed % 4 == 0 ? floor.gatewayHost : floor.exchange.gateways().get(0)).crash();
             }
             floor.world.runFor(World.MILLIS / 10);
