@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import io.kestrel.operations.Cluster;
+import io.kestrel.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,6 +34,28 @@ class ApiTest {
     private HttpClient http = HttpClient.newHttpClient();
     private String url = "";
     private JsonNode description = JSON.createObjectNode();
+
+    @Test
+    void neitherSideOfAnAuctionsTradeIsItsMaker() throws Exception {
+        try (var test = new TestCluster(dir.resolve("cluster"));
+                Cluster cluster = test.up("--replicas 1").open();
+                var buyer = OpenVenueTest.logOn(cluster, cluster.tradeKey(1), "");
+                var seller = OpenVenueTest.logOn(cluster, cluster.tradeKey(2), "")) {
+            var api = new TestApi(test, cluster);
+            test.ok("deposit --account 1 --asset 0 --amount 1000 --id cash");
+            test.ok("deposit --account 2 --asset 1 --amount 1 --id stock");
+            test.ok("auction --instrument 1");
+            String order = "{'type':'new','request':1,'symbol':'I1','price':'100','quantity':'1','side':";
+            seller.send(order + "'sell'}").expect("{'type':'accepted'}");
+            buyer.send(order + "'buy'}").expect("{'type':'accepted'}");
+            test.ok("resume --instrument 1");
+            seller.expect("{'type':'fill','maker':false}");
+
+            JsonNode maker = JSON.readTree(api.get("fills", 2).get().body()).at("/fills/0/maker");
+
+            KnownBug.expectFailure("links-8", "but was: \"true\"", () -> assertThat(maker.asText()).isEqualTo("false"));
+        }
+    }
 
     @Test
     void aBackOfficeOpensAnAccountWhichTradesAndReadsItsHistory() throws Exception {
