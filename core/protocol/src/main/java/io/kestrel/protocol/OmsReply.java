@@ -43,7 +43,8 @@ public sealed interface OmsReply {
             @Since(4) long nextAuditNumber,
             @Since(5) List<Matching> matching,
             @Since(5) boolean reportsTransfers,
-            @Since(6) int assetDefinitions)
+            @Since(6) int assetDefinitions,
+            @Since(6) int retiredInstruments)
             implements OmsReply {}
 
     /**

@@ -161,7 +161,8 @@ final class Queries {
                 state.auditTrail.size() + 1,
                 venue.matchingGroups().stream().map(states::describe).toList(),
                 venue.reportsTransfers(),
-                state.assets.definitions());
+                state.assets.definitions(),
+                venue.retiredCount());
     }
 
     private OmsReply instruments(int afterId) {

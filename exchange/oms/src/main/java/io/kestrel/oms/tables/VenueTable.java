@@ -197,7 +197,11 @@ public final class VenueTable implements Pricing {
     public IntStream retired() {
         return IntStream.rangeClosed(1, highestInstrument())
                 .filter(this::isRetired)
-                .limit(later.get(RETIRED_COUNT));
+                .limit(retiredCount());
+    }
+
+    public int retiredCount() {
+        return (int) later.get(RETIRED_COUNT);
     }
 
     /** Retires an instrument with no alarm, since an operator has asked for it. A new group has copied it as retired, which has raised one. */

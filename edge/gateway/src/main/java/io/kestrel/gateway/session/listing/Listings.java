@@ -32,6 +32,8 @@ public final class Listings {
     private long refreshedNs;
     /** The group's count of them before the copy was read. */
     private int assetDefinitions;
+    /** Likewise. */
+    private int retiredInstruments;
 
     /** Asks an order-management group, and answers on the same loop. */
     public interface Source {
@@ -128,7 +130,8 @@ public final class Listings {
             group.call(new OmsCall.GetVenue(), reply -> {
                 if (reply instanceof OmsReply.Venue venue) {
                     boolean isCurrent =
-                            venue.instruments() == byId.size() && venue.assetDefinitions() == assetDefinitions;
+                            venue.instruments() == byId.size() && venue.assetDefinitions() == assetDefinitions && venue.retiredInstruments() == retiredInstruments;
+                    retiredInstruments = venue.retiredInstruments();
                     assetDefinitions = venue.assetDefinitions();
                     if (isCurrent) {
                         finish(round);

@@ -1,5 +1,7 @@
 package io.kestrel.gateway.session.listing;
 
+import io.kestrel.protocol.MarketRules;
+import io.kestrel.protocol.Terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Asset;
@@ -17,10 +19,21 @@ class ListingsTest {
     /** Of the instruments from 1 on. */
     private final List<String> symbols = new ArrayList<>();
 
+    private final List<Integer> retired = new ArrayList<>();
     private final List<SymbolMove> moves = new ArrayList<>();
     private final List<Asset> definitions = new ArrayList<>(List.of(new Asset(1, "", "1")));
     private final Listings listings = new Listings((call, answer) ->
             answer.accept(call instanceof OmsCall.GetInstruments get ? pageOf(get.afterId() + 1) : venue()));
+
+    @Test
+    void aRefreshDropsAnInstrumentThatHasBeenDelisted() {
+        symbols.addAll(List.of("A", "B"));
+        listings.refresh(() -> {});
+        retired.add(2);
+        listings.refresh(() -> {});
+
+        assertThat(listings.after(0)).map(Listed::symbol).containsExactly("A");
+    }
 
     @Test
     void anInstrumentKeepsItsSymbolForReportsHoweverOftenThatHasMoved() {
@@ -46,7 +59,7 @@ class ListingsTest {
     private OmsReply pageOf(int id) {
         var instrument = new Instrument(id, symbols.get(id - 1), "1", "1", 1);
         return new OmsReply.Instruments(
-                List.of(new OmsReply.Listing(instrument, TradingState.OPEN, Pressure.NONE)),
+                List.of(new OmsReply.Listing(instrument, TradingState.OPEN, Pressure.NONE, new Terms(1, 1, retired.contains(id)), List.of(), MarketRules.NONE)),
                 id < symbols.size(),
                 List.of(definitions.get(definitions.size() - 1)),
                 moves.stream().filter(move -> move.to() == id).toList());
@@ -70,6 +83,7 @@ class ListingsTest {
                 1,
                 List.of(),
                 false,
-                definitions.size());
+                definitions.size(),
+                retired.size());
     }
 }
