@@ -10,7 +10,7 @@
 
 **Test.** `FixSessionTest.requestsThatOutlastLostReportsAreAnswered`.
 
-**Cost.** A look among the finished tickets when a report's cause or request has no unfinished one, as for each order of a mass cancel.
+**Cost.** One bit in a stored ticket. The first version searched the finished tickets for every order of a mass cancel, so the search is now bounded by the last number that was given up.
 
 **Limit.** A gateway of 0.5.0 ignores the mark. A ticket that is given up can be forgotten like any finished one.
 

@@ -39,6 +39,9 @@ final class Tickets {
             new TreeMap<>(Comparator.comparingLong(Aim::target).thenComparingLong(Aim::number));
 
     private long lastRejected = Ticket.UNNUMBERED;
+    /** Spares nearly every report a search among the finished tickets. */
+    private long lastGivenUp = -1;
+
     private boolean inDoubt;
 
     private record Aim(long target, long number) {}
@@ -151,6 +154,7 @@ final class Tickets {
             return;
         }
         unlist(ticket);
+        noteIfGivenUp(ticket);
         if (ticket.archived) {
             finished.withdraw(ticket.number());
         }
@@ -162,7 +166,7 @@ final class Tickets {
     /** The unfinished ticket of a request that a report names. The report shows that one which was given up is still under way. */
     @Nullable
     Ticket takeUp(long number) {
-        Ticket ticket = get(number);
+        Ticket ticket = number <= lastGivenUp ? get(number) : null;
         if (ticket != null && ticket.givenUp) {
             finished.withdraw(number);
             ticket.archived = false;
@@ -250,6 +254,12 @@ final class Tickets {
         }
     }
 
+    private void noteIfGivenUp(Ticket ticket) {
+        if (ticket.givenUp) {
+            lastGivenUp = Math.max(lastGivenUp, ticket.number());
+        }
+    }
+
     private static Aim aimOf(Ticket ticket) {
         return new Aim(ticket.request.target, ticket.number());
     }
@@ -257,6 +267,7 @@ final class Tickets {
     private Ticket loaded(DirectBuffer bytes) {
         Ticket ticket = Ticket.decode(bytes);
         lastRejected = Math.max(lastRejected, ticket.number());
+        noteIfGivenUp(ticket);
         return ticket;
     }
 
