@@ -6,7 +6,7 @@
 
 **Cause.** `AccountHistory.Pager.sideOf` goes by `Trade.takerBuys`. A matching result says that it is an auction's, but `Settlement.emitTrade` does not pass that on.
 
-**Fix.** None yet, and none was tried. `Trade` needs the flag under rules 6, and so do `TradeRows`, which stores trades by column in the ledgers' databases, and `Bust`, from which `/v1/busts` rebuilds a fill. Trades that are already stored would stay as they are.
+**Fix.** None yet. The code was read and no change was tried, because it alters the schema of the ledgers, from which the stream is rebuilt byte for byte. `Trade` needs the flag under rules 6, and so do `TradeRows`, which stores trades by column in the ledgers' databases, and `Bust`, from which `/v1/busts` rebuilds a fill. Trades that are already stored would stay as they are.
 
 **Test.** `ApiTest.neitherSideOfAnAuctionsTradeIsItsMaker`, which is expected to fail.
 
