@@ -6,10 +6,10 @@
 
 **Cause.** Without room, order management did not mark the account as watched, but still answered that it had.
 
-**Fix.** Under rules 6 it answers with a failure. The gateway closes the session as `unavailable`, as it does a trader's, and the watcher tries again.
+**Fix.** The query that starts a watcher's session now also says whether the account is marked. If not, the gateway closes the session as `unavailable`, as it does a trader's, and the watcher tries again.
 
 **Test.** `TraderPortTest.aWatcherOfAnAccountThatHasNoRoomIsSentAwayUntilThereIsSome`.
 
 **Cost.** An account that has no room to trade cannot be watched either.
 
-**Not chosen.** A watcher needs no resend window, so it could get in while only those are full. But the table of accounts can be full too, so the refusal is needed anyway.
+**Not chosen.** A watcher needs no resend window, so it could get in while only those are full. But the table of accounts can be full too, so the refusal is needed anyway. Having the command fail would work only under rules 6, while a query needs no new rules.

@@ -130,9 +130,14 @@ public sealed interface OmsReply {
     @Tag(160)
     record SettingsPage(List<Settings> settings, boolean more, boolean wantsLastPrices) implements OmsReply {}
 
-    /** The account's last numbers as of a place in the reports stream, unless the outcome refuses the key. */
+    /** The account's last numbers as of a place in the reports stream, unless the outcome refuses the key. Its answers say nothing of their orders if {@code undescribed}. */
     @Tag(141)
-    record Watch(Outcome outcome, long lastRequest, long lastReport, long streamId) implements OmsReply {}
+    record Watch(
+            Outcome outcome,
+            long lastRequest,
+            long lastReport,
+            long streamId,
+            @Since(6) boolean undescribed) implements OmsReply {}
 
     /** The last request and report of each account from this one on, with none left out. Both are zero if the group has none. */
     @Tag(27)

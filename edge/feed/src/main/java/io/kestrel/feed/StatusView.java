@@ -1,6 +1,5 @@
 package io.kestrel.feed;
 
-import org.jspecify.annotations.Nullable;
 import io.kestrel.client.Book;
 import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.protocol.Band;
@@ -10,6 +9,7 @@ import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Uncrossing;
 import io.kestrel.websocket.JsonMessage;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** How a book trades, and in an auction what would trade if it ended. It asks matching once a second, and publishes what has changed. */
 final class StatusView implements ChannelView {

@@ -33,7 +33,8 @@ record ExecutionReports(Tickets tickets, Replies replies) {
     /** The message that the report gives, if any. */
     @Nullable
     Reply apply(Report report) {
-        Ticket ticket = report.kind.isAnswer() || report.kind == Report.Kind.MISSED ? tickets.takeUp(report.request) : null;
+        Ticket ticket =
+                report.kind.isAnswer() || report.kind == Report.Kind.MISSED ? tickets.takeUp(report.request) : null;
         return switch (report.kind) {
             case ACCEPTED -> ticket == null ? null : onAccepted(ticket, report);
             case REFUSED -> ticket == null ? null : refuse(ticket, report);

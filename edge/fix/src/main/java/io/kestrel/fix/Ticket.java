@@ -198,7 +198,12 @@ final class Ticket {
         boolean mayBeEntered = deadlineMs != 0 && !accepted && !done;
         TEXT.write(clOrdId, out);
         TEXT.write(origClOrdId, out);
-        out.u8((moreParts ? 1 : 0) | (done ? 2 : 0) | (market ? 4 : 0) | (accepted ? 8 : 0) | (bareId ? 0 : 16) | (givenUp ? 32 : 0))
+        out.u8((moreParts ? 1 : 0)
+                        | (done ? 2 : 0)
+                        | (market ? 4 : 0)
+                        | (accepted ? 8 : 0)
+                        | (bareId ? 0 : 16)
+                        | (givenUp ? 32 : 0))
                 .varint(orderId);
         if (isOrder()) {
             TEXT.write(liveClOrdId, out).u8(status).varint(amendment);

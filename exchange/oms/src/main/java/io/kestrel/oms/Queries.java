@@ -295,7 +295,7 @@ final class Queries {
 
     private OmsReply watch(OmsCall.GetWatch get) {
         if (!state.accounts.isPlaced(get.account())) {
-            return new OmsReply.Watch(Outcome.UNKNOWN_ACCOUNT, 0, 0, 0);
+            return new OmsReply.Watch(Outcome.UNKNOWN_ACCOUNT, 0, 0, 0, true);
         }
         int slot = state.accounts.slot(get.account());
         boolean revoked =
@@ -304,7 +304,8 @@ final class Queries {
                 revoked ? Outcome.REVOKED_KEY : Outcome.ACCEPTED,
                 state.accounts.get(slot, Accounts.LAST_REQUEST),
                 state.accounts.get(slot, Accounts.LAST_REPORT),
-                reporter.lastId());
+                reporter.lastId(),
+                !state.accounts.has(slot, Accounts.DESCRIBES_ORDERS));
     }
 
     private OmsReply numbers(OmsCall.GetNumbers get) {

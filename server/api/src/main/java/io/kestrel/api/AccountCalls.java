@@ -1,6 +1,5 @@
 package io.kestrel.api;
 
-import java.util.concurrent.Semaphore;
 import static io.kestrel.api.ApiRoute.Access.ACCOUNT;
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +23,7 @@ import io.kestrel.requests.RequestRecord;
 import io.kestrel.requests.Results;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -62,10 +62,11 @@ final class AccountCalls {
 
     private ApiRoute route(String path, BiFunction<Account, CallFields, JsonNode> call, String... fields) {
         return ApiRoute.get(
-                path,
-                ACCOUNT,
-                (caller, given) -> call.apply(admit(requireNonNull(caller).identity(), given), given),
-                Stream.concat(Stream.of("account"), Stream.of(fields)).toArray(String[]::new))
+                        path,
+                        ACCOUNT,
+                        (caller, given) ->
+                                call.apply(admit(requireNonNull(caller).identity(), given), given),
+                        Stream.concat(Stream.of("account"), Stream.of(fields)).toArray(String[]::new))
                 .in((caller, given) -> laneOf(requireNonNull(caller).identity(), given));
     }
 

@@ -1,7 +1,5 @@
 package io.kestrel.api;
 
-import io.kestrel.protocol.AccountRange;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -17,6 +15,7 @@ import io.kestrel.operations.LoggedGroups;
 import io.kestrel.operations.Venue;
 import io.kestrel.operations.venue.DayCloser;
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The cluster as one version of its file describes it, reached with the API's own read key. For any thread. */
 final class Backend {
@@ -75,7 +75,8 @@ final class Backend {
         try {
             OmsClient holder = venue.holderOf(account);
             if (knownGroupOf(account) == 0) {
-                knownAccounts.put(venue.groups().indexOf(holder) + 1, holder.venue().accounts());
+                knownAccounts.put(
+                        venue.groups().indexOf(holder) + 1, holder.venue().accounts());
             }
             return holder;
         } catch (IllegalArgumentException e) {

@@ -1,33 +1,35 @@
 package io.kestrel.api;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Future;
-import io.netty.util.concurrent.DefaultThreadFactory;
+
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** The venue's instruments and assets at one time, by their numbers. */
 record Catalogue(
         Map<Integer, OmsReply.Listing> listings, Map<Integer, Asset> assets, Map<Integer, Integer> formerHolders) {
     private static final long HEAD_START_MS = 250;
-    private static final ExecutorService READERS = Executors.newCachedThreadPool(new DefaultThreadFactory("catalogue", true));
+    private static final ExecutorService READERS =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("catalogue", true));
 
     /** Every group has each change that is complete. The first is preferred, so that answers agree about one that is not. */
     static Catalogue of(Venue venue) {
@@ -96,8 +98,11 @@ record Catalogue(
     String tradedAs(Instrument instrument) {
         OmsReply.Listing listing = listings.get(instrument.id());
         return formerHolders.entrySet().stream()
-                .filter(move -> move.getValue() == instrument.id() && listing != null && listing.instrument().equals(instrument))
-                .map(move -> tradedAs(requireNonNull(listings.get(move.getKey())).instrument()))
+                .filter(move -> move.getValue() == instrument.id()
+                        && listing != null
+                        && listing.instrument().equals(instrument))
+                .map(move ->
+                        tradedAs(requireNonNull(listings.get(move.getKey())).instrument()))
                 .findFirst()
                 .orElse(instrument.symbol());
     }

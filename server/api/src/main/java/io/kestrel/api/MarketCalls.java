@@ -55,7 +55,8 @@ final class MarketCalls {
         return List.of(
                 ApiRoute.get("/v1/assets", ANYONE, (caller, fields) -> assets()),
                 ApiRoute.get("/v1/instruments", ANYONE, (caller, fields) -> instruments()),
-                ApiRoute.get("/v1/book", ANYONE, (caller, fields) -> book(fields), "symbol", "depth").in((caller, fields) -> laneOfBook(fields)),
+                ApiRoute.get("/v1/book", ANYONE, (caller, fields) -> book(fields), "symbol", "depth")
+                        .in((caller, fields) -> laneOfBook(fields)),
                 ApiRoute.get("/v1/trades", ANYONE, (caller, fields) -> trades(fields), "symbol", "limit"),
                 ApiRoute.get(
                         "/v1/candles",
@@ -101,7 +102,9 @@ final class MarketCalls {
     }
 
     private String laneOfBook(CallFields fields) {
-        return backend.get().catalogue.latest()
+        return backend.get()
+                .catalogue
+                .latest()
                 .flatMap(known -> fields.optional("symbol").flatMap(known::find))
                 .map(instrument -> "matching-" + instrument.matchingGroup())
                 .orElse("any matching group");

@@ -1,7 +1,7 @@
 package io.kestrel.api;
 
-import java.util.Optional;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -28,7 +28,8 @@ class ApiOutageTest {
     void itAnswersForTheOtherGroups(String lost, String othersCall, int account, String call, @TempDir Path folder)
             throws Exception {
         try (var test = new TestCluster(folder.resolve("cluster"));
-                Cluster cluster = test.up("--replicas 1 --oms-groups 2 --matching-groups 2").open()) {
+                Cluster cluster = test.up("--replicas 1 --oms-groups 2 --matching-groups 2")
+                        .open()) {
             var api = new TestApi(test, cluster);
             assertThat(api.get(call, account).get().statusCode()).isEqualTo(200);
             test.process(lost + "-a").kill();

@@ -1,16 +1,16 @@
 package io.kestrel.cli;
 
-import io.kestrel.operations.Cluster;
-import io.kestrel.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.client.Trader;
 import io.kestrel.monitoring.Https;
+import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.TimeInForce;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -53,7 +53,10 @@ class ApiTest {
 
             JsonNode maker = JSON.readTree(api.get("fills", 2).get().body()).at("/fills/0/maker");
 
-            KnownBug.expectFailure("links-8", "but was: \"true\"", () -> assertThat(maker.asText()).isEqualTo("false"));
+            KnownBug.expectFailure(
+                    "links-8",
+                    "but was: \"true\"",
+                    () -> assertThat(maker.asText()).isEqualTo("false"));
         }
     }
 
@@ -125,7 +128,8 @@ class ApiTest {
         assertThat(ok("candles?symbol=ETH/EUR&interval=1d", "", "")).contains(day, "'count':3");
         assertThat(ok("tickers?symbol=ETH/EUR", "", "")).contains(day, "'count':3");
         assertThat(ok("tickers", "", "")).doesNotContain("RETIRED");
-        assertThat(parsed(ok("closed-orders", Keys.format(venue.cluster.tradeKey(1)), "")).findValuesAsText("symbol"))
+        assertThat(parsed(ok("closed-orders", Keys.format(venue.cluster.tradeKey(1)), ""))
+                        .findValuesAsText("symbol"))
                 .containsExactly("ETH/EUR", "ETH/EUR");
     }
 

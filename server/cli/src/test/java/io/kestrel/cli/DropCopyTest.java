@@ -1,14 +1,14 @@
 package io.kestrel.cli;
 
-import java.util.concurrent.TimeUnit;
-import io.kestrel.platform.Scope;
-import io.kestrel.platform.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
+import io.kestrel.platform.Scope;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -79,7 +79,8 @@ class DropCopyTest {
     void itWorksForABrokersAccountWhoseTradeKeyIsToldWhyItDoesNot(@TempDir Path folder) throws Exception {
         try (var test = new TestCluster(folder.resolve("cluster"));
                 Cluster cluster = test.up("--replicas 1").open()) {
-            OpenVenueTest.logOn(cluster, cluster.key(new Identity(Scope.BROKER, "1-2", 1)), "").close();
+            OpenVenueTest.logOn(cluster, cluster.key(new Identity(Scope.BROKER, "1-2", 1)), "")
+                    .close();
             try (var trader = new StockInitiator(cluster, cluster.tradeKey(2));
                     var copy = dropCopy(cluster)) {
                 copy.awaitLogon();

@@ -10,7 +10,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Adds the HTTP API to a test's cluster, and calls it with accounts' trade keys. */
 final class TestApi {
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Cluster cluster;
     private final String url;
 

@@ -36,6 +36,9 @@ final class Watch {
                         new OmsCall.DescribeOrders(
                                 session.account(), session.logon.resume() ? session.logon.lastReport() : 0),
                         this::onDescribed);
+            } else if (answer.undescribed()) {
+                // The group had no room for the account.
+                session.end(Outcome.OVERLOADED);
             } else if (!started) {
                 started = true;
                 see(answer.lastRequest(), answer.lastReport(), answer.streamId());

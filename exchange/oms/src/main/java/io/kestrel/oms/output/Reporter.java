@@ -1,12 +1,12 @@
 package io.kestrel.oms.output;
 
-import io.kestrel.oms.tables.Amends;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 
 import io.kestrel.oms.runs.Incoming;
 import io.kestrel.oms.tables.AccountCursor;
 import io.kestrel.oms.tables.Accounts;
+import io.kestrel.oms.tables.Amends;
 import io.kestrel.oms.tables.ClientOrderIds;
 import io.kestrel.oms.tables.MarketSettings;
 import io.kestrel.oms.tables.OmsState;
@@ -153,7 +153,10 @@ public final class Reporter {
     }
 
     private boolean isAmendOf(OrderCursor order, long cause, CancelReason reason) {
-        return cause > 0 && reason == CancelReason.REQUESTED && amends.request(order.oldestAmend()) == cause && venue.hasRules6();
+        return cause > 0
+                && reason == CancelReason.REQUESTED
+                && amends.request(order.oldestAmend()) == cause
+                && venue.hasRules6();
     }
 
     /** Like any amend that takes effect, it gives the order its ID, if it has one. */

@@ -47,6 +47,23 @@ class PlacementCheckTest {
 
     private static OmsReply.Venue group(int number, long cap, AccountRange accounts) {
         return new OmsReply.Venue(
-                number, 1, cap, TradingState.HALTED, List.of(accounts), 0, 0, 0, 0, 0, 0, 0, 0, 1, List.of(), false, 0, 0);
+                number,
+                1,
+                cap,
+                TradingState.HALTED,
+                List.of(accounts),
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                1,
+                List.of(),
+                false,
+                0,
+                0);
     }
 }

@@ -12,6 +12,7 @@ import io.kestrel.gateway.session.Session;
 import io.kestrel.gateway.session.TraderPort;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -32,6 +33,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TraderPortTest {
     private final TradingFloor floor = new TradingFloor(1, 64 << 10);
     private final Port port = new Port();
+
+    @Test
+    void aWatcherOfAnAccountThatHasNoRoomIsSentAwayUntilThereIsSome() {
+        floor.fillResendWindows();
+        logOn(Scope.WATCH);
+        assertThat(port.messages).singleElement().asString().contains("UNAVAILABLE", "overloaded");
+
+        port.messages.clear();
+        floor.change(1, new OmsChange.SetCapacity(Capacity.RESEND_WINDOWS, 0, false));
+
+        assertThat(logOn(Scope.WATCH).isLoggedOn()).isTrue();
+    }
 
     @Test
     void requestsSinceAnUnfinishedSnapshotKeepTheirReports() {

@@ -1,6 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import io.kestrel.protocol.Capacity;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.OmsCall;

@@ -129,8 +129,9 @@ public final class Listings {
             waiting = new LinkedHashSet<>();
             group.call(new OmsCall.GetVenue(), reply -> {
                 if (reply instanceof OmsReply.Venue venue) {
-                    boolean isCurrent =
-                            venue.instruments() == byId.size() && venue.assetDefinitions() == assetDefinitions && venue.retiredInstruments() == retiredInstruments;
+                    boolean isCurrent = venue.instruments() == byId.size()
+                            && venue.assetDefinitions() == assetDefinitions
+                            && venue.retiredInstruments() == retiredInstruments;
                     retiredInstruments = venue.retiredInstruments();
                     assetDefinitions = venue.assetDefinitions();
                     if (isCurrent) {

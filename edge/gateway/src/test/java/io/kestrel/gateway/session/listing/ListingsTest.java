@@ -1,15 +1,15 @@
 package io.kestrel.gateway.session.listing;
 
-import io.kestrel.protocol.MarketRules;
-import io.kestrel.protocol.Terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.MarketRules;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.SymbolMove;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Terms;
 import io.kestrel.protocol.TradingState;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +59,13 @@ class ListingsTest {
     private OmsReply pageOf(int id) {
         var instrument = new Instrument(id, symbols.get(id - 1), "1", "1", 1);
         return new OmsReply.Instruments(
-                List.of(new OmsReply.Listing(instrument, TradingState.OPEN, Pressure.NONE, new Terms(1, 1, retired.contains(id)), List.of(), MarketRules.NONE)),
+                List.of(new OmsReply.Listing(
+                        instrument,
+                        TradingState.OPEN,
+                        Pressure.NONE,
+                        new Terms(1, 1, retired.contains(id)),
+                        List.of(),
+                        MarketRules.NONE)),
                 id < symbols.size(),
                 List.of(definitions.get(definitions.size() - 1)),
                 moves.stream().filter(move -> move.to() == id).toList());
