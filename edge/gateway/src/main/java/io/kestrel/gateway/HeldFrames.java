@@ -9,6 +9,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class HeldFrames {
     private static final int FRAME_OVERHEAD_BYTES = 32;
 
+    /** With less room than this, a read is not begun. */
+    private static final int LEAST_BYTES = 4 << 10;
+
     private final ArrayDeque<byte[]> frames = new ArrayDeque<>();
     private final MemoryPool.Share share;
     private long bytes;
@@ -40,11 +43,12 @@ final class HeldFrames {
     }
 
     boolean isFull() {
-        return bytes >= MemoryPool.allowance(share.pool().freeBytes());
+        return bytes + LEAST_BYTES > share.pool().freeBytes() / 4;
     }
 
     private void count(long change) {
         bytes += change;
-        share.hold(bytes);
+        // Nothing limits the number of binary traders, so none has a floor that goes uncounted.
+        share.hold(MemoryPool.FLOOR_BYTES + bytes);
     }
 }
