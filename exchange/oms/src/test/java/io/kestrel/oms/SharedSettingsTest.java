@@ -200,6 +200,21 @@ class SharedSettingsTest {
     }
 
     @Test
+    void theLastNoticeOfASymbolThatHasMovedSaysThatItIsOpen() {
+        decide(new OmsChange.Relist(1, "0.05", "2"));
+        OmsReply.Listing heir = listing(1, 5);
+        oms(2).apply(new OmsChange.CopyListings(
+                List.of(), List.of(new Change.Listed(heir.instrument(), heir.terms()))));
+        settle();
+
+        for (TestOms oms : exchange.groups) {
+            assertThat(oms.reports())
+                    .extracting(report -> report.instrument, report -> report.state)
+                    .endsWith(tuple(5, TradingState.OPEN));
+        }
+    }
+
+    @Test
     void aChangeOfTickThatCannotFinishChangesNothing() {
         decide(new OmsChange.SetSizes(1, new Sizes(0, 5, 0, 0)));
         desk(1).sell(1, 120, 5);

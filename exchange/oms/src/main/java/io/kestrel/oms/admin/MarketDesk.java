@@ -80,7 +80,11 @@ final class MarketDesk {
                 venue.delist(id, false);
             }
             matching.states.onListed(id, given.getOrDefault(id, TradingState.OPEN));
-            if (venue.state(id) != TradingState.OPEN || markets.of(id).phase() != Phase.CONTINUOUS) {
+            boolean isHeir = state.namesakes.former(id) != 0;
+            if (isHeir) {
+                markets.makeNews(id);
+            }
+            if (isHeir || venue.state(id) != TradingState.OPEN || markets.of(id).phase() != Phase.CONTINUOUS) {
                 reporter.announce(id, timeMs);
             }
         }
@@ -240,6 +244,7 @@ final class MarketDesk {
         matching.directIfFirst(next, new Directive.SetBand(next, rules.bandBps(), 0, List.of(former), 0));
         matching.directIfFirst(next, new Directive.SetPhase(next, rules.phase()));
         matching.settings.onChanged(next);
+        markets.makeNews(next);
         setTrading(new SetTrading(next, wasOpen ? TradingState.OPEN : TradingState.HALTED), timeMs);
         return listed;
     }

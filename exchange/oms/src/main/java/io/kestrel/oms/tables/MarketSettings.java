@@ -73,6 +73,11 @@ public final class MarketSettings {
         return news;
     }
 
+    /** A listing that takes over a symbol is news in any state, since traders last heard of that symbol's delisting. */
+    public void makeNews(int instrument) {
+        rows.set(rows.findOrInsert(instrument, 0), ANNOUNCED, -1);
+    }
+
     public TradingState shownState(int instrument) {
         return venue.hasRules6() ? venue.effectiveState(instrument) : venue.state(instrument);
     }
