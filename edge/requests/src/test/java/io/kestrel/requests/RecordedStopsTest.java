@@ -6,6 +6,8 @@ import io.kestrel.protocol.Action;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.OmsChange;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,6 +61,27 @@ final class RecordedStopsTest {
                 .returns("buy", Results.SIDE::label)
                 .returns(97L, Results.ORDER_PRICE::of)
                 .returns(4L, Results.OPEN::of);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMarketBuysTriggerDoesNotShowItsCashAsAPrice(boolean onArrival) {
+        var venue = new TestVenue(1, 6);
+        venue.change(1, new OmsChange.SetBand(1, 500, 100));
+        venue.drain();
+        if (onArrival) {
+            trigger(venue);
+        }
+        order(venue, 1, true, 5_000, 3, stop -> {
+            stop.options |= Request.MARKET;
+            stop.tif = TimeInForce.IOC;
+            stop.stopPrice = 100;
+        });
+        trigger(venue);
+
+        assertThat(results(venue, OrderEvent.Kind.TRIGGERED))
+                .singleElement()
+                .returns(false, Results.ORDER_PRICE::isIn);
     }
 
     @Test

@@ -356,7 +356,7 @@ final class TestVenue {
         return OmsReply.CODEC.decode(oms.get(group - 1).onQuery(OmsCall.CODEC.encode(query)));
     }
 
-    private void change(int group, OmsChange change) {
+    void change(int group, OmsChange change) {
         long next = ((OmsReply.Venue) query(group, new OmsCall.GetVenue())).nextAuditNumber();
         command(group, new OmsCall.Admin(ADMIN, change, 0, List.of(GROUPS + 1 - group), next));
     }

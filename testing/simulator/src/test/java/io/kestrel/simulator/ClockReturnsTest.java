@@ -31,6 +31,34 @@ class ClockReturnsTest {
                 .satisfies(timeMs -> assertThat(timeMs).isBetween(fromMs, nowMs()));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itClosesOnceMatchingsClocksAreBackAlthoughNothingTradesThen(boolean ownJumpedToo) {
+        jump(0);
+        jump(ownJumpedToo ? DAY_MS : 0);
+        jump("matching-1", DAY_MS);
+        jump(ownJumpedToo ? -DAY_MS : 0);
+        assertThat(closingsMs()).hasSize(ownJumpedToo ? 1 : 0);
+
+        long fromMs = nowMs();
+        scenario.group("matching-1").hosts().forEach(host -> host.jumpWallClock(-DAY_MS));
+        scenario.waitSeconds(10);
+        assertThat(closingsMs())
+                .filteredOn(timeMs -> timeMs >= fromMs)
+                .singleElement()
+                .satisfies(timeMs -> assertThat(timeMs).isLessThan(nowMs()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oms-1 matching-1", "matching-1 oms-1"})
+    void groupsThatFallBehindAndAreSetOneAfterTheOtherCloseNothing(String order) {
+        jump(0);
+        for (long byMs : new long[] {-DAY_MS, DAY_MS}) {
+            List.of(order.split(" ")).forEach(group -> jump(group, byMs));
+        }
+        assertThat(closingsMs()).isEmpty();
+    }
+
     @Test
     void clocksThatFallBehindCloseNothingHoweverOften() {
         jump(0);
@@ -53,9 +81,13 @@ class ClockReturnsTest {
         assertThat(closingsMs()).isEmpty();
     }
 
-    /** Then it trades for some seconds. */
     private void jump(long byMs) {
-        hosts().forEach(host -> host.jumpWallClock(byMs));
+        jump("oms-1", byMs);
+    }
+
+    /** Then it trades for some seconds. */
+    private void jump(String group, long byMs) {
+        scenario.group(group).hosts().forEach(host -> host.jumpWallClock(byMs));
         for (int second = 0; second < 4; second++) {
             scenario.waitSeconds(1);
             scenario.trade(10);
