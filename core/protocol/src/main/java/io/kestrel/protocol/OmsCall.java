@@ -54,6 +54,10 @@ public sealed interface OmsCall {
     @Tag(2)
     record SetPressure(int matchingGroup, Pressure level) implements OmsCall {}
 
+    /** From a node, under the sixth rules: has a matching group send a receipt, which shows its time. */
+    @Tag(61)
+    record AskTime(int matchingGroup) implements OmsCall {}
+
     /**
      * From a node: brings the log's time to the machine, so that a dead gateway's lease runs out.
      *

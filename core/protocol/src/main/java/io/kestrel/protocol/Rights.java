@@ -140,6 +140,7 @@ public final class Rights {
             return GATEWAYS;
         }
         if (call instanceof OmsCall.SetPressure
+                || call instanceof OmsCall.AskTime
                 || call instanceof OmsCall.SetMemory
                 || call instanceof OmsCall.KeepConsumers) {
             return NODES;

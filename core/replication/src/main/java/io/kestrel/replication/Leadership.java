@@ -14,6 +14,12 @@ public interface Leadership extends ReplicaView {
     /** The entry that must be released before anything that the machine now holds is told, or 0. It waits for the machine. */
     long unreleasedIndex();
 
+    /**
+     * Another group has kept this one's time running, which the log does not through an outage. It only decides between members' clocks
+     * that could each be the median.
+     */
+    void remindOfTime(long timeMs);
+
     /** How long this node's syncs take, stalls aside. */
     long steadySyncNs();
 

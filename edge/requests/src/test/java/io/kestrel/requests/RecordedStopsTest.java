@@ -3,11 +3,11 @@ package io.kestrel.requests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TimeInForce;
-import io.kestrel.protocol.OmsChange;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
@@ -79,9 +79,7 @@ final class RecordedStopsTest {
         });
         trigger(venue);
 
-        assertThat(results(venue, OrderEvent.Kind.TRIGGERED))
-                .singleElement()
-                .returns(false, Results.ORDER_PRICE::isIn);
+        assertThat(results(venue, OrderEvent.Kind.TRIGGERED)).singleElement().returns(false, Results.ORDER_PRICE::isIn);
     }
 
     @Test

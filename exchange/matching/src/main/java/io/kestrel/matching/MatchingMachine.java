@@ -286,7 +286,12 @@ public final class MatchingMachine implements Machine {
         tell(
                 addresser.groupOf(stop.account),
                 new Notice.Triggered(
-                        stop.account, stop.number, stop.instrument, Books.isBuy(stop.side), stop.price, stop.quantity));
+                        stop.account,
+                        stop.number,
+                        stop.instrument,
+                        Books.isBuy(stop.side),
+                        stop.isMarket() ? 0 : stop.price,
+                        stop.quantity));
     }
 
     private void tell(int receiver, Notice notice) {

@@ -14,6 +14,7 @@ import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.Opening;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
+import io.kestrel.oms.output.TradeDates;
 import io.kestrel.oms.sessions.Leases;
 import io.kestrel.oms.sessions.Logins;
 import io.kestrel.oms.tables.Occupancy;
@@ -134,6 +135,15 @@ public final class OmsMachine implements Machine {
     /** How many requests have gone to a matching group that it has not yet acknowledged. */
     public long awaitingReceipt(int matchingGroup) {
         return state.sent.waiting(matchingGroup);
+    }
+
+    /** How many it has acknowledged. */
+    public long lastAcknowledged(int matchingGroup) {
+        return state.sent.lastAnswered(matchingGroup);
+    }
+
+    public TradeDates datesOf(int matchingGroup) {
+        return matching.datesOf(matchingGroup);
     }
 
     /** The most that has been added to any deadline that a matching group has yet to acknowledge, or will be to the next. */
@@ -308,6 +318,9 @@ public final class OmsMachine implements Machine {
                 && !state.venue.hasRules5()) {
             return "the record of requests needs version 5 of the rules";
         }
+        if (call instanceof OmsCall.AskTime && !state.venue.hasRules6()) {
+            return "asking for matching's time needs version 6 of the rules";
+        }
         if (call instanceof OmsCall.RestrictBooks && !state.venue.hasRules5()) {
             return "restricting the books needs version 5 of the rules";
         }
@@ -377,6 +390,8 @@ public final class OmsMachine implements Machine {
             }
         } else if (call instanceof OmsCall.RestrictBooks restrict) {
             matching.states.askIfRestricted(restrict.instrument(), restrict.command());
+        } else if (call instanceof OmsCall.AskTime ask) {
+            matching.askTime(ask.matchingGroup());
         } else if (call instanceof OmsCall.SetPressure pressure) {
             state.venue.setPressure(pressure.matchingGroup(), pressure.level());
         } else if (!(call instanceof OmsCall.Query)) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time that a leader gives its entries: the median of the members' wall clocks. Every member keeps it, so that a
@@ -40,6 +41,8 @@ final class GroupClock {
 
     /** The offset that a majority's clocks last gave. */
     private OptionalLong agreedOffsetMs = OptionalLong.empty();
+
+    private @Nullable Reading reminder;
 
     /** The log's last entry, and when this node first saw it. */
     private long seenIndex;
@@ -77,6 +80,15 @@ final class GroupClock {
             long leastMs = time.epochMillis() - nowMs;
             long mostMs = time.epochMillis() - time.askedMs();
             readings.put(from, new Reading(Math.max(leastMs, Math.min(mostMs, expectedOffsetMs())), nowMs));
+            agree(nowMs);
+        }
+    }
+
+    /** See {@link io.kestrel.replication.Leadership#remindOfTime}. */
+    void onReminder(long timeMs) {
+        long nowMs = nowMs();
+        if (timeMs - nowMs > raisedToReminder(offsetMs, nowMs) + 1) {
+            reminder = new Reading(timeMs - nowMs, nowMs);
             agree(nowMs);
         }
     }
@@ -121,12 +133,19 @@ final class GroupClock {
             offsetMs = logOffsetMs;
             return;
         }
+        long likelyMs = raisedToReminder(logOffsetMs, nowMs);
         // Each clock that is unknown may lie on either side.
         int spare = offsetsMs.size() - 1 - history.membership.current().size() / 2;
         offsetMs = Collections.min(
                 offsetsMs.subList(spare, offsetsMs.size() - spare),
-                Comparator.comparingLong(candidateMs -> Math.abs(candidateMs - logOffsetMs)));
+                Comparator.comparingLong(candidateMs -> Math.abs(candidateMs - likelyMs)));
         agreedOffsetMs = OptionalLong.of(offsetMs);
+    }
+
+    private long raisedToReminder(long ownMs, long nowMs) {
+        return reminder == null || nowMs - reminder.takenMs > FORGET_AFTER_MS
+                ? ownMs
+                : Math.max(ownMs, reminder.offsetMs);
     }
 
     /** This node's clock, unless that differs from the group's. A late answer would otherwise be a second vote for it. */

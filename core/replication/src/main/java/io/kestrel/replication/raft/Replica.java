@@ -347,6 +347,11 @@ public final class Replica implements Leadership {
     }
 
     @Override
+    public void remindOfTime(long timeMs) {
+        clock.onReminder(timeMs);
+    }
+
+    @Override
     public long steadySyncNs() {
         return store.steadySyncNs();
     }

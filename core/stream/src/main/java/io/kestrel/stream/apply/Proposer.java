@@ -103,6 +103,11 @@ public final class Proposer implements MachineAdapter.Observer {
         }
     }
 
+    /** See {@link Leadership#remindOfTime}. */
+    public void remindOfTime(long timeMs) {
+        replica.get().remindOfTime(timeMs);
+    }
+
     /** See {@link Leadership#lineage}. */
     public Lineage lineage() {
         return replica.get().lineage();

@@ -3,6 +3,7 @@ package io.kestrel.oms.funds;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
+import io.kestrel.oms.output.TradeDates;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OrderCursor;
 import io.kestrel.oms.tables.ResendWindows;
@@ -80,6 +81,10 @@ public final class Receipts {
     /** The last sequence that a matching group has acknowledged. */
     public long through(int group) {
         return receiptedThrough.get(group);
+    }
+
+    TradeDates datesOf(int group) {
+        return matching.datesOf(group);
     }
 
     public long awaited() {

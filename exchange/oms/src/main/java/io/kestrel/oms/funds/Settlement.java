@@ -3,6 +3,7 @@ package io.kestrel.oms.funds;
 import io.kestrel.oms.output.ChangeWriter;
 import io.kestrel.oms.output.RecordWriter;
 import io.kestrel.oms.output.Reporter;
+import io.kestrel.oms.output.TradeDates;
 import io.kestrel.oms.prefetch.ResultReader;
 import io.kestrel.oms.prefetch.ResultRun;
 import io.kestrel.oms.tables.Accounts;
@@ -101,7 +102,7 @@ public final class Settlement {
         }
         while (results.hasMore()) {
             changes.beforeResults(group, timeMs);
-            apply(group, results.nextRun());
+            apply(group, results.nextRun(), timeMs);
         }
         sent.advanceTo(group, lastSequence);
         uncounted.onSettled(group, lastSequence);
@@ -110,12 +111,14 @@ public final class Settlement {
         return null;
     }
 
-    private void apply(int group, ResultRun run) {
+    private void apply(int group, ResultRun run, long timeMs) {
+        TradeDates dates = receipts.datesOf(group);
         for (int at = 0; at < run.count; at++) {
             FlatResult result = results.next(run, at);
             if (result.account == 0) {
                 venue.count(VenueTable.STRAY_RESULTS);
             } else if (result.kind == FlatResult.FILL) {
+                dates.onFill(result.sequence, result.timeMs, timeMs);
                 onFill(result, group, results.currentId());
             } else {
                 onOtherResult(result, group);

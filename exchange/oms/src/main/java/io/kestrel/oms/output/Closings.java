@@ -13,7 +13,8 @@ import java.util.function.IntToLongFunction;
 
 /** Writes into the record that the days so far are over, so that no later entry can fall into one, whatever its time. */
 public final class Closings {
-    private static final long MAX_SKEW_MS = 60_000;
+    /** Times this near count as the same setting of the clocks. */
+    public static final long MAX_SKEW_MS = 60_000;
 
     private final VenueTable venue;
     private final ChangeWriter changes;

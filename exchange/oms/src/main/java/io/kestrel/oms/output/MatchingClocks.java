@@ -11,12 +11,16 @@ import io.kestrel.state.LongArray;
  * How far each matching group's log time is ahead of this group's, so that a deadline means the same moment to both. Matching
  * commits a request after it was sent and before its receipt is committed here. An estimate moves only when that contradicts it,
  * so it stays at zero between healthy clocks, however long a request or a receipt takes. From the sixth rules on it then takes the
- * least value that is possible, which can only shorten deadlines.
+ * least value that is possible, which can only shorten deadlines. That is too low by as long as the receipt took, so a slow one is
+ * followed by a question, whose receipt measures again.
  *
  * <p>Matching's time may go back while requests wait for it. So the leader sends {@link #mostAheadMs} beyond its own time with each
  * block, and matching takes deadlines before that as past.
  */
 final class MatchingClocks {
+    /** A round trip this short settles an estimate. Each question allows as much again, so that they end over a slow link too. */
+    private static final long QUICK_MS = 100;
+
     private final SentRequests sent;
     private final VenueTable venue;
 
@@ -32,11 +36,15 @@ final class MatchingClocks {
 
     private final LongArray formerAheadMs;
 
+    /** Zero if the estimate is settled, and otherwise one more than the questions that have been asked. */
+    private final LongArray doubts;
+
     MatchingClocks(OmsState state) {
         sent = state.sent;
         venue = state.venue;
         formerPlaces = state.sinceRules6.array(Instrument.MAX_MATCHING_GROUP + 1);
         formerAheadMs = state.sinceRules6.array(Instrument.MAX_MATCHING_GROUP + 1);
+        doubts = state.sinceRules6.array(Instrument.MAX_MATCHING_GROUP + 1);
         aheadMs = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
         markedPlaces = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
         markedMs = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
@@ -58,10 +66,13 @@ final class MatchingClocks {
         return Math.max(1, Math.min(deadlineMs, Request.LATEST_MS) + aheadMs.get(group));
     }
 
-    /** Call it before the receipt's requests are answered. */
-    void onReceipt(int group, int count, long theirMs, long ownMs) {
+    /** Call it before the receipt's requests are answered. Returns whether the group must be asked for another. */
+    boolean onReceipt(int group, int count, long theirMs, long ownMs) {
         long estimateMs = aheadMs.get(group);
-        if (sent.lastAnswered(group) + count > markedPlaces.get(group)) {
+        boolean passesMark = sent.lastAnswered(group) + count > markedPlaces.get(group);
+        boolean quick =
+                passesMark && Math.abs(ownMs - markedMs.get(group)) <= QUICK_MS * Math.max(1, doubts.get(group));
+        if (passesMark) {
             if (markedMs.get(group) != 0 && estimateMs > theirMs - markedMs.get(group)) {
                 estimateMs = theirMs - (venue.hasRules6() ? ownMs : markedMs.get(group));
             }
@@ -73,8 +84,15 @@ final class MatchingClocks {
             formerAheadMs.set(group, mostAheadMs(group));
             formerPlaces.set(group, sent.lastAnswered(group) + sent.waiting(group));
         }
-        if (estimateMs != aheadMs.get(group)) {
+        boolean moved = estimateMs != aheadMs.get(group);
+        if (moved) {
             aheadMs.set(group, estimateMs);
         }
+        if (!venue.hasRules6() || (!moved && doubts.get(group) == 0)) {
+            return false;
+        }
+        boolean asks = !quick && sent.waiting(group) == count;
+        doubts.set(group, quick ? 0 : Math.max(1, doubts.get(group)) + (asks ? 1 : 0));
+        return asks;
     }
 }

@@ -24,6 +24,7 @@ import io.kestrel.stream.Outboxes;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,9 @@ public final class MatchingLink {
     private final LongArray rules;
 
     final MatchingClocks clocks;
+    private final TradeDates[] dates = Stream.generate(TradeDates::new)
+            .limit(Instrument.MAX_MATCHING_GROUP + 1)
+            .toArray(TradeDates[]::new);
 
     private long cancelWork;
 
@@ -94,7 +98,21 @@ public final class MatchingLink {
             }
         }
         if (hasRules5(group) && receipt.timeMs() != 0) {
-            clocks.onReceipt(group, receipt.count(), receipt.timeMs(), timeMs);
+            dates[group].onReceipt(receipt.firstSequence() + receipt.count() - 1, receipt.timeMs(), timeMs);
+            if (clocks.onReceipt(group, receipt.count(), receipt.timeMs(), timeMs)) {
+                askTime(group);
+            }
+        }
+    }
+
+    public TradeDates datesOf(int group) {
+        return dates[group];
+    }
+
+    /** Has a group send a receipt, which shows its time. */
+    public void askTime(int group) {
+        if (state.venue.hasRules6() && state.venue.matchingGroups().contains(group)) {
+            states.greet(group);
         }
     }
 

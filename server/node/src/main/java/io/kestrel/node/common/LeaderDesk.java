@@ -124,6 +124,9 @@ public final class LeaderDesk {
             // Receipts are timed by the last sequence that they confirm.
             long timedId =
                     receipts ? Receipt.lastSequenceIn(block) : block.last().id();
+            if (append.leastTimeMs() > 0 && session.scope() == Scope.NODE) {
+                proposer.remindOfTime(append.leastTimeMs());
+            }
             propose(
                     session,
                     new LogCommand.Append(stream, append.epoch(), block, append.leastTimeMs()),

@@ -3,7 +3,6 @@ package io.kestrel.node.oms;
 import io.kestrel.node.routes.Pressures;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.platform.Platform;
-import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Streams;
@@ -40,8 +39,6 @@ final class InputControl {
     private final Pressures pressures;
     /** For the venue and each matching group: the last level that took in every receiver, or that this leader found. */
     private final Map<Integer, Pressure> lastKnown = new HashMap<>();
-
-    private final long[] deadlinesAheadMs = new long[Instrument.MAX_MATCHING_GROUP + 1];
 
     private long term;
     private long ledNs;
@@ -93,12 +90,6 @@ final class InputControl {
         return takesDeadlines;
     }
 
-    /** How far the time has come that a matching group's waiting deadlines go by. Negative until this leader knows. */
-    long deadlinesTimeMs(int matchingGroup) {
-        long ownMs = proposer.leastTimeMs();
-        return ownMs == 0 || term != replica.term() ? -1 : Math.max(0, ownMs + deadlinesAheadMs[matchingGroup]);
-    }
-
     /** One stalled matching group must not stop the others, so it alone closes nothing. */
     private boolean isBacklogged(OmsMachine oms) {
         for (int i = 0; i < matchingGroups.size(); i++) {
@@ -122,9 +113,6 @@ final class InputControl {
             // An earlier leader may have used up the room for refusals.
             roomBytes = oms.pressure(0) == Pressure.FULL ? 0 : Long.MAX_VALUE;
             matchingGroups = oms.matchingGroups();
-        }
-        for (int i = 0; i < matchingGroups.size(); i++) {
-            deadlinesAheadMs[matchingGroups.get(i)] = oms.deadlinesAheadMs(matchingGroups.get(i));
         }
         if (nowNs - nextNs < 0 || !replica.hasRoom()) {
             return;

@@ -43,6 +43,7 @@ public final class OmsProgram implements Program {
     private final Batches batches;
     private final MemorySurvey memory;
     private final ClockReturns clockReturns;
+    private final DeadlineTimes deadlines;
     private final HeldReplies replies;
     private final LedgerVotes<Recorded.Point> releases = new LedgerVotes<>();
 
@@ -66,6 +67,7 @@ public final class OmsProgram implements Program {
                 new Survey(platform, node.key()),
                 node.config());
         replies = new HeldReplies(node);
+        deadlines = new DeadlineTimes(node);
         clockReturns = new ClockReturns(node);
         // Gateways read reports from followers.
         node.replica().serveFromFollowers();
@@ -128,7 +130,8 @@ public final class OmsProgram implements Program {
     @Override
     public void lookAtMachine(long nowNs, boolean leading) {
         recordedId = machine().recordedId();
-        clockReturns.poll(nowNs, leading);
+        clockReturns.poll(machine(), nowNs, leading);
+        deadlines.poll(machine(), nowNs, leading);
         if (leading) {
             input.poll(machine(), nowNs);
         }
@@ -225,7 +228,7 @@ public final class OmsProgram implements Program {
     }
 
     private Route toMatching(MessageBuffer orders, int group) {
-        return routes.toGroup(orders, "matching-" + group, () -> input.deadlinesTimeMs(group))
+        return routes.toGroup(orders, "matching-" + group, () -> deadlines.timeMs(group))
                 .apart();
     }
 

@@ -81,6 +81,9 @@ class ClocksInOutagesTest {
         for (int pause = 0; pause < pauses; pause++) {
             matching.forEach(SimHost::pause);
             floor.world.runFor(30 * World.MILLIS);
+            // So that two receipts wait.
+            bob.order(1, true, IOC);
+            floor.world.runFor(10 * World.MILLIS);
             oms.forEach(SimHost::pause);
             matching.forEach(SimHost::resume);
             floor.world.runFor(700 * World.MILLIS);
