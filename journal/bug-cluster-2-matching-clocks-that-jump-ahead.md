@@ -14,6 +14,8 @@ Found by a model that tested the core. It is a hole in the fix of [D2](bug-d2-cl
 
 **Fix.** `TradeDates` notes those sequences, outside the replicated state. While matching is ahead and nothing is on its way there, the leader logs an `AskTime` each second, so a quiet market shows the return too. That needs rules 6.
 
+A first draft also closed when order management itself had fallen behind and was set again, which an older test caught.
+
 **Left.** As in D2, a leader that has started since before the jump may not know the earlier setting. It needs a receipt from before the jump.
 
 **Test.** `ClockReturnsTest.itClosesOnceMatchingsClocksAreBackAlthoughNothingTradesThen`. `groupsThatFallBehindAndAreSetOneAfterTheOtherCloseNothing` guards against the first option.

@@ -35,9 +35,10 @@ Order management's clocks got 300 ms ahead, and it was paused for 8 s with a rec
 
 **Cause.** A receipt that contradicts the offset sets it to the least possible value, which is too low by the receipt's whole delay. Only the next order's receipt mended that. An offset that rose had the same fault.
 
-**Fix**, in rules 6. If the offset moves on a round trip of over 100 ms, and nothing else is on its way, order management sends matching a question, until one is answered quickly.
+**Fix**, in rules 6. If the offset moves on a round trip of over 100 ms, and nothing else is on its way, order management sends matching a question at its next tick, within 250 ms, until one is answered quickly.
 Each question allows 100 ms more, so they end over a slow link too. Going back to the greatest possible value would have lengthened deadlines by an outage of matching.
 
 A first draft let the second of two delayed receipts count as quick, because the first had just moved the mark. We saw that by reading, and the test now delays two.
+It also asked as part of applying the receipt, which kept a halt unconfirmed for another round trip.
 
 **Cost.** A question takes one of matching's sequence numbers.

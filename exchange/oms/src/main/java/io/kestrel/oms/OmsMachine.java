@@ -122,9 +122,9 @@ public final class OmsMachine implements Machine {
         return state.venue.pressure(matchingGroup);
     }
 
-    /** Whether a gateway holds a lease, or a census or a halt is under way. Those end only if an {@link OmsCall.Tick} comes now and then. */
+    /** Whether a gateway holds a lease, or a census, a halt or a check of matching's time is under way. Those end only if an {@link OmsCall.Tick} comes now and then. */
     public boolean needsTicks() {
-        return leases.count() > 0 || record.isCounting() || matching.states.needsTicks();
+        return leases.count() > 0 || record.isCounting() || matching.needsTicks();
     }
 
     /** The ledgers have the requests stream through this ID. */
@@ -383,7 +383,7 @@ public final class OmsMachine implements Machine {
             if (state.venue.hasRules4()) {
                 sessions.onTick(tick);
             }
-            matching.states.onTick(timeMs);
+            matching.onTick(timeMs);
         } else if (call instanceof OmsCall.KeepConsumers keep) {
             if (state.venue.hasRules4()) {
                 reply = state.busConsumers.keep(keep, state.venue.hasRules5(), state.venue.hasRules6());
@@ -391,7 +391,7 @@ public final class OmsMachine implements Machine {
         } else if (call instanceof OmsCall.RestrictBooks restrict) {
             matching.states.askIfRestricted(restrict.instrument(), restrict.command());
         } else if (call instanceof OmsCall.AskTime ask) {
-            matching.askTime(ask.matchingGroup());
+            matching.askTime(ask.matchingGroup(), timeMs);
         } else if (call instanceof OmsCall.SetPressure pressure) {
             state.venue.setPressure(pressure.matchingGroup(), pressure.level());
         } else if (!(call instanceof OmsCall.Query)) {

@@ -58,16 +58,12 @@ final class MatchingClocks {
 
     /** Call it before the request is sent. */
     long translate(int group, long deadlineMs, long ownMs) {
-        if (venue.hasRules6() && sent.waiting(group) == 0) {
-            // In a quiet market the last receipt may be hours old, and would then contradict nothing.
-            markedPlaces.set(group, sent.lastAnswered(group));
-            markedMs.set(group, ownMs);
-        }
+        markIfQuiet(group, ownMs);
         return Math.max(1, Math.min(deadlineMs, Request.LATEST_MS) + aheadMs.get(group));
     }
 
-    /** Call it before the receipt's requests are answered. Returns whether the group must be asked for another. */
-    boolean onReceipt(int group, int count, long theirMs, long ownMs) {
+    /** Call it before the receipt's requests are answered. */
+    void onReceipt(int group, int count, long theirMs, long ownMs) {
         long estimateMs = aheadMs.get(group);
         boolean passesMark = sent.lastAnswered(group) + count > markedPlaces.get(group);
         boolean quick =
@@ -88,11 +84,26 @@ final class MatchingClocks {
         if (moved) {
             aheadMs.set(group, estimateMs);
         }
-        if (!venue.hasRules6() || (!moved && doubts.get(group) == 0)) {
-            return false;
+        if (venue.hasRules6() && (moved || doubts.get(group) != 0)) {
+            doubts.set(group, quick ? 0 : Math.max(1, doubts.get(group)));
         }
-        boolean asks = !quick && sent.waiting(group) == count;
-        doubts.set(group, quick ? 0 : Math.max(1, doubts.get(group)) + (asks ? 1 : 0));
-        return asks;
+    }
+
+    boolean needsQuestion(int group) {
+        return doubts.get(group) != 0 && sent.waiting(group) == 0;
+    }
+
+    /** Call it before the question is sent. */
+    void onQuestion(int group, long ownMs) {
+        markIfQuiet(group, ownMs);
+        doubts.add(group, Long.signum(doubts.get(group)));
+    }
+
+    /** In a quiet market the last receipt may be hours old, and would then contradict nothing. */
+    private void markIfQuiet(int group, long ownMs) {
+        if (venue.hasRules6() && sent.waiting(group) == 0) {
+            markedPlaces.set(group, sent.lastAnswered(group));
+            markedMs.set(group, ownMs);
+        }
     }
 }

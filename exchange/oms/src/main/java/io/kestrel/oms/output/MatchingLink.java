@@ -99,9 +99,7 @@ public final class MatchingLink {
         }
         if (hasRules5(group) && receipt.timeMs() != 0) {
             dates[group].onReceipt(receipt.firstSequence() + receipt.count() - 1, receipt.timeMs(), timeMs);
-            if (clocks.onReceipt(group, receipt.count(), receipt.timeMs(), timeMs)) {
-                askTime(group);
-            }
+            clocks.onReceipt(group, receipt.count(), receipt.timeMs(), timeMs);
         }
     }
 
@@ -110,10 +108,20 @@ public final class MatchingLink {
     }
 
     /** Has a group send a receipt, which shows its time. */
-    public void askTime(int group) {
+    public void askTime(int group, long timeMs) {
         if (state.venue.hasRules6() && state.venue.matchingGroups().contains(group)) {
+            clocks.onQuestion(group, timeMs);
             states.greet(group);
         }
+    }
+
+    public boolean needsTicks() {
+        return states.needsTicks() || state.venue.matchingGroups().stream().anyMatch(clocks::needsQuestion);
+    }
+
+    public void onTick(long timeMs) {
+        states.onTick(timeMs);
+        state.venue.matchingGroups().stream().filter(clocks::needsQuestion).forEach(group -> askTime(group, timeMs));
     }
 
     /** Whether a group may be under earlier rules than the fifth, and so would drop a request that has a prefix. */

@@ -90,6 +90,10 @@ final class ClockReturns {
         Matching other = matching.computeIfAbsent(group, first -> new Matching());
         boolean misdated = dates.aheadSequence() > other.doneSequence;
         boolean agrees = dates.agreedSequence() > dates.aheadSequence();
+        if (misdated && !settingsMs.isEmpty() && !isSame(other.sharedSettingMs, settingInForceMs())) {
+            // It is this group that has moved, so their dates may be right.
+            other.sharedSettingMs = 0;
+        }
         if (misdated && agrees) {
             if (settingsMs.isEmpty()) {
                 // The questions' entries will give this group a setting.
