@@ -323,3 +323,22 @@ The same model went through the earlier rows of this file that were left looser.
 | A post-only amend in an upgrade | It may go either way only as rules 5 start, so the rolling upgrades from 0.5.0 are exact |
 | `PreviousBytesTest`, prefixed noise | As strict as it can be: 0.4.0 cannot read a prefix |
 | The audit and a binary report's last fields | Still looser. It checks fees in the streams and statements, not in binary reports |
+
+## Changed with the fix of S15, and beside it
+
+A model that wrote none of them read the changes from c37f73cc to 5a035763. It ran no test.
+
+| Test | Verdict |
+| --- | --- |
+| `SlowLinks` | Four steps a commit are right, but the way to traders had one too many. **Restored** |
+| `SecondFollowerTest`'s poll | 394 us was fitted to a measurement, and 1 us from "slow". **Restored** to 385, on quicker simulated disks |
+| `ReplayTest.outputDoesNotWaitForAFollowersReplay` | S15 withdraws that promise, but its heir gave the election 60 s. **Restored**: election and output share one second from the replay's end, and the processor stays slow |
+| `ReplayTest.aSnapshotOfAStateThatWasCompared...` | Deleted as the bug's behaviour, wrongly: this is lost availability. **Restored** with the same staging: no leader while both others replay, and one within a second of the first's end |
+| Planted bug `CHANGE_WHILE_IDLE_UNNOTICED` | Its code was still there, unguarded. **Restored**, with a new case in `DivergenceTest` |
+| `UNCOMPARED_STATE_LEADS`, `LEADER_WAITS_FOR_A_REPLAY` | Rightly gone with their code |
+| `TextFuzzTest` | The old one was wrong, since the manual allows that refusal. Slightly looser: it retried without a bound, where one retry after an unanswered logon will do |
+| The other cases of `ReplayTest`, `ExchangedDigestsTest`, `SparesTest`, `GuestConsumerTest`, `LostListingsTest` | Outdated, and as strict now. S15's own case is stricter |
+| `LastPricesTest` | The old one wrongly demanded admin-1. As strict, though it could also look for a trade after the restore |
+| `LeftBehindTest`, `OldReleaseRefusedTest`, `HandshakeTest`, `DailyStatementTest`, `ClientOrderIdsTest`, `UpgradeGateTest`, `FinalAudit`, `StreamRecord`, `Wiretap` | Stricter |
+| `UpgradedVenueTest` | Stricter, though `up` no longer starts the whole upgraded venue there |
+| `BusSharesTest`, `ReportSorterTest`, `OmsBenchmark`, `Simulation`, `aFrozenFollowerIsLeft...` | They only follow a new API |

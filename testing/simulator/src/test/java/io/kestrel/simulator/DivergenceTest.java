@@ -9,6 +9,8 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.replication.DivergedException;
 import io.kestrel.simulator.exchange.SimReplica;
+import io.kestrel.replication.raft.PeerMessage;
+import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -32,6 +34,35 @@ class DivergenceTest {
         assertThat(scenario.logOf(diverged))
                 .anyMatch(line -> line.startsWith("elected"))
                 .noneMatch(line -> line.startsWith("leading"));
+        scenario.healAndAudit();
+    }
+
+    /** A new leader's first entry is a check, and its followers' digests come a round trip after its own. */
+    @Test
+    void aStateThatChangesWhileIdleIsDisputedBeforeAnyPeerContradictsIt() {
+        var scenario = new Scenario(3);
+        SimReplica leader = scenario.awaitLeader("oms-1");
+        SimReplica diverged = scenario.peersOf(leader).get(0);
+        // With no gateway there are no leases, and so no commands.
+        scenario.exchange.gateways().forEach(SimHost::crash);
+        scenario.waitSeconds(15);
+        delayAnswers(scenario, scenario.peersOf(diverged), diverged);
+        inventMoney(diverged);
+        boolean[] contradicted = {false};
+        scenario.world.trace().onReceive((link, frame) -> contradicted[0] |= link.local().equals(diverged.host())
+                && scenario.group("oms-1").hosts().contains(link.remote())
+                && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG
+                && PeerMessage.CODEC.decode(frame) instanceof PeerMessage.Digest);
+
+        scenario.await(scenario.exchange
+                .operator()
+                .control(leader, call -> new NodeMessage.TransferLeadership(call, diverged.name())));
+        scenario.exchange.await(
+                "a dispute",
+                () -> contradicted[0] || scenario.statusOf(diverged).waitingFor().contains("whose state has diverged"));
+
+        assertThat(contradicted[0]).as("a peer's digest came first").isFalse();
+        scenario.awaitLog(diverged, "has diverged");
         scenario.healAndAudit();
     }
 

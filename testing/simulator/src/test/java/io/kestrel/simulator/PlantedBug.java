@@ -77,6 +77,11 @@ enum PlantedBug {
             "return agreed && !agreement.isDisputed()",
             "return applier.appliedIndex() >= firstIndex",
             () -> new DivergenceTest().twoReplicasThatDifferWaitForTheThird()),
+    CHANGE_WHILE_IDLE_UNNOTICED(
+            "replication/digest/Agreement",
+            "!afterCommands &&",
+            "false &&",
+            () -> new DivergenceTest().aStateThatChangesWhileIdleIsDisputedBeforeAnyPeerContradictsIt()),
     RELEASE_WITHOUT_A_MAJORITY(
             "replication/raft/Applier",
             "held.peekLong() <= agreement.agreedIndex()",

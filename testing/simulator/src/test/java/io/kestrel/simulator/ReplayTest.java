@@ -43,13 +43,8 @@ class ReplayTest {
         scenario.waitSeconds(1);
 
         assertThat(scenario.statusOf(current).waitingFor()).isEqualTo(replaying + " to replay its log");
-        assertThat(scenario.world.runUntil(() -> wasElected(current) || wasElected(replaying), 60 * World.SECONDS))
-                .isTrue();
-        assertThat(scenario.world.runUntil(
-                        () -> scenario.group("oms-1").leader().isPresent(), World.SECONDS))
-                .isTrue();
-        replaying.host().setStepNs(0);
-        silence.requireShort("a leader is elected");
+        awaitReplay(replaying, scenario.statusOf(replaying).commitIndex());
+        silence.requireShort("the replay ends");
         finish();
     }
 
@@ -212,6 +207,33 @@ class ReplayTest {
         finish();
     }
 
+    @Test
+    void aSnapshotOfAStateThatWasComparedWaitsForOneOtherReplayAndNoLonger() {
+        scenario.waitSeconds(1);
+        // With no gateway there are no leases, and so the state stays as it is.
+        scenario.exchange.gateways().forEach(SimHost::crash);
+        scenario.waitSeconds(15);
+        scenario.snapshot(current);
+        long committedIndex = scenario.statusOf(leader).commitIndex();
+        scenario.group("oms-1").hosts().forEach(SimHost::cutPower);
+        leader.host().setStepNs(SLOW_STEP_NS);
+        replaying.host().setStepNs(2 * SLOW_STEP_NS);
+        scenario.forgetHistory();
+
+        scenario.group("oms-1").hosts().forEach(SimHost::start);
+
+        // A power cut may lose the news that the last few entries were committed.
+        awaitReplay(leader, committedIndex - 100);
+        assertThat(scenario.group("oms-1").replicas())
+                .flatMap(scenario::logOf)
+                .noneMatch(line -> line.startsWith("leading"));
+        assertThat(scenario.world.runUntil(
+                        () -> scenario.group("oms-1").leader().isPresent(), World.SECONDS))
+                .isTrue();
+        assertThat(isReplaying(replaying)).isTrue();
+        finish();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void whatWasReplayedIsTakenBackIfAForcedAdmissionGaveItUp(boolean fromASnapshot) {
@@ -357,6 +379,12 @@ class ReplayTest {
     private boolean isReplaying(SimReplica replica) {
         return scenario.statusOf(replica).appliedIndex()
                 < scenario.statusOf(replica).commitIndex() - 100;
+    }
+
+    private void awaitReplay(SimReplica replica, long index) {
+        scenario.exchange.await(
+                replica + " has replayed",
+                () -> replica.status().filter(status -> status.appliedIndex() >= index).isPresent());
     }
 
     private boolean wasElected(SimReplica replica) {

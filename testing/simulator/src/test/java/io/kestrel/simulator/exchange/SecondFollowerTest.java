@@ -195,15 +195,16 @@ public class SecondFollowerTest {
 
     @Test
     void aLoopPollsLessOftenOnlyWhileAnswersAreSlow() {
+        floor.world.hosts().forEach(host -> host.disk().setLongestLatencyNs(500 * World.MICROS));
         Seat alice = settled();
-        // Three simulated commits, each confirmed by a follower, take 2 to 4.7 ms.
-        assertThat(pollIntervalAfterTrading(alice)).isBetween(170 * World.MICROS, 394 * World.MICROS);
+        // On these disks, three commits and the agreement on each take 2 to 4.6 ms.
+        assertThat(pollIntervalAfterTrading(alice)).isBetween(170 * World.MICROS, 385 * World.MICROS);
 
         floor.world.network().delay(floor.gatewayHost, leader(), 30 * World.MILLIS);
         assertThat(pollIntervalAfterTrading(alice)).isBetween(395 * World.MICROS, 400 * World.MICROS);
 
         floor.world.network().delay(floor.gatewayHost, leader(), 0);
-        assertThat(pollIntervalAfterTrading(alice)).isLessThan(394 * World.MICROS);
+        assertThat(pollIntervalAfterTrading(alice)).isLessThan(385 * World.MICROS);
     }
 
     private long pollIntervalAfterTrading(Seat seat) {

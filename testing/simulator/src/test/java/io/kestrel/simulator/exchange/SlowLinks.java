@@ -41,7 +41,7 @@ record SlowLinks(Exchange exchange) {
 
     /** From an order to its fills' reports. */
     long toTradersNs() {
-        return toSettlementNs() + along("oms", "oms", "gateway", "traders");
+        return toSettlementNs() + along("oms", "gateway", "traders");
     }
 
     /** From an order to its trade in the ledger. */
