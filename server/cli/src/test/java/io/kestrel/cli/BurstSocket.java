@@ -57,9 +57,13 @@ final class BurstSocket implements AutoCloseable {
     }
 
     static BurstSocket logOn(Cluster cluster, int account, int heartbeatMs) throws IOException {
+        return logOn(cluster, account, "'heartbeat_ms':" + heartbeatMs);
+    }
+
+    static BurstSocket logOn(Cluster cluster, int account, String fields) throws IOException {
         BurstSocket socket = new BurstSocket(cluster.config().node("gateway-1"));
         String key = Keys.format(cluster.tradeKey(account));
-        socket.send(frames(List.of("{'type':'logon','key':'" + key + "','heartbeat_ms':" + heartbeatMs + "}")));
+        socket.send(frames(List.of("{'type':'logon','key':'" + key + "'," + fields + "}")));
         for (String next = socket.next(); !next.contains("logged_on"); next = socket.next()) {
             assertThat(next).startsWith("{\"type\":\"heartbeat\"");
             socket.send(frames(List.of("{'type':'heartbeat'}")));

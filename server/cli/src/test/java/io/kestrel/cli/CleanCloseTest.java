@@ -7,10 +7,13 @@ import io.kestrel.client.TraderListener;
 import io.kestrel.client.TraderOptions;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TimeInForce;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** In each test a trader with a resting order sends a burst, then cancels, and closes without waiting for an answer. */
@@ -32,6 +35,31 @@ class CleanCloseTest extends SharedVenue {
             assertThat(frame.status()).isEqualTo(1000);
         }
         venue.awaitNoOrders(1);
+    }
+
+    /** The orders lack funds, so the gateway takes only a thousand a second. */
+    @Test
+    void aCloseFrameWaitsBehindSecondsOfRequestsEvenWithCancelOnDisconnect() throws Exception {
+        List<String> burst = IntStream.rangeClosed(1, 20_000)
+                .mapToObj(request -> "{'type':'new','symbol':'I1','side':'sell','price':'1','quantity':'2000000000',"
+                        + "'tif':'ioc','request':" + request + "}")
+                .toList();
+        try (BurstSocket socket =
+                BurstSocket.logOn(venue.cluster, 7, "'heartbeat_ms':5000,'cancel_on_disconnect':true")) {
+            FutureTask<Void> sent = new FutureTask<>(() -> {
+                socket.send(BurstSocket.frames(burst), BurstSocket.frame(BurstSocket.CLOSE, new byte[0]));
+                return null;
+            });
+            new Thread(sent).start();
+
+            BurstSocket.Frame frame = socket.nextFrame();
+            while (frame.opcode() != BurstSocket.CLOSE) {
+                frame = socket.nextFrame();
+            }
+            sent.get();
+            int status = frame.status();
+            KnownBug.expectFailure("venue2-4", "1011", () -> assertThat(status).isEqualTo(1000));
+        }
     }
 
     @Test

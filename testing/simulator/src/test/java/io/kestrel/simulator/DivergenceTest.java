@@ -8,8 +8,8 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.replication.DivergedException;
-import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.replication.raft.PeerMessage;
+import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
 import java.util.List;
@@ -49,17 +49,20 @@ class DivergenceTest {
         delayAnswers(scenario, scenario.peersOf(diverged), diverged);
         inventMoney(diverged);
         boolean[] contradicted = {false};
-        scenario.world.trace().onReceive((link, frame) -> contradicted[0] |= link.local().equals(diverged.host())
-                && scenario.group("oms-1").hosts().contains(link.remote())
-                && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG
-                && PeerMessage.CODEC.decode(frame) instanceof PeerMessage.Digest);
+        scenario.world
+                .trace()
+                .onReceive((link, frame) -> contradicted[0] |= link.local().equals(diverged.host())
+                        && scenario.group("oms-1").hosts().contains(link.remote())
+                        && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG
+                        && PeerMessage.CODEC.decode(frame) instanceof PeerMessage.Digest);
 
         scenario.await(scenario.exchange
                 .operator()
                 .control(leader, call -> new NodeMessage.TransferLeadership(call, diverged.name())));
         scenario.exchange.await(
                 "a dispute",
-                () -> contradicted[0] || scenario.statusOf(diverged).waitingFor().contains("whose state has diverged"));
+                () -> contradicted[0]
+                        || scenario.statusOf(diverged).waitingFor().contains("whose state has diverged"));
 
         assertThat(contradicted[0]).as("a peer's digest came first").isFalse();
         scenario.awaitLog(diverged, "has diverged");

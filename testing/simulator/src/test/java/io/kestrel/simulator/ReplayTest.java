@@ -384,7 +384,9 @@ class ReplayTest {
     private void awaitReplay(SimReplica replica, long index) {
         scenario.exchange.await(
                 replica + " has replayed",
-                () -> replica.status().filter(status -> status.appliedIndex() >= index).isPresent());
+                () -> replica.status()
+                        .filter(status -> status.appliedIndex() >= index)
+                        .isPresent());
     }
 
     private boolean wasElected(SimReplica replica) {
