@@ -83,7 +83,7 @@ public final class Gateway {
             BinaryConnection trader = traders.get(link);
             if (trader != null) {
                 trader.onFrame(frame);
-            } else if (frame.capacity() > 0 && frame.getByte(0) < NodeMessage.FIRST_TAG) {
+            } else if (frame.capacity() > 0 && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG) {
                 String detail = "trading needs an account's trade key, not " + link.identity();
                 link.send(TraderMessage.CODEC.encode(new TraderMessage.Closed(CloseCause.NOT_ALLOWED, detail)));
                 link.close();

@@ -16,6 +16,7 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -400,6 +401,19 @@ class GatewayTest {
         Raw admin = floor.connect(SimKeys.of(Scope.ADMIN, "" + ALICE));
         admin.send(logon(TraderMessage.VERSION, 1));
         assertThat(awaitClose(floor, admin).cause()).isEqualTo(CloseCause.NOT_ALLOWED);
+    }
+
+    @Test
+    void aReplicasRequestWithAHighTagIsNotTakenForATraders() {
+        TradingFloor floor = new TradingFloor();
+        Raw admin = floor.connect(SimKeys.of(Scope.ADMIN, "operator"));
+
+        admin.link().send(NodeMessage.CODEC.encode(new NodeMessage.GetExtent(1, "trades-1")));
+        // This would get a trader's refusal if the link stayed open.
+        admin.send(logon(TraderMessage.VERSION, 1));
+
+        floor.world.runFor(World.SECONDS);
+        assertThat(admin.messages).isEmpty();
     }
 
     @Test
