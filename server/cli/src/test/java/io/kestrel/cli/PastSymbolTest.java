@@ -29,6 +29,8 @@ class PastSymbolTest {
 
             local.run(book + then).failedWith(2, "what is now RETIRED.1");
             assertThat(local.ok("book RETIRED.1" + then)).hasSize(2).isEqualTo(levels);
+            String unrelated = "book " + local.ok("instruments").get(2).split(",", -1)[1];
+            assertThat(local.ok(unrelated + then)).isEqualTo(empty);
             assertThat(local.ok(book + before)).isEqualTo(empty);
         }
     }

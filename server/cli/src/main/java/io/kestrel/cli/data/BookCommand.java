@@ -12,6 +12,7 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.operations.LoggedGroups;
 import io.kestrel.operations.RecordedRequests;
+import io.kestrel.operations.Venue;
 import io.kestrel.operations.verify.Drain;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
@@ -24,8 +25,12 @@ import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -92,16 +97,16 @@ public final class BookCommand extends ClusterCommand {
                 .book(cluster.config().members("matching-" + instrument.matchingGroup()), instrument);
     }
 
-    /** The venue does not say which symbol a renamed instrument had. So an empty book may be that of a successor that was not yet listed. */
+    /** An empty book may be that of a successor that was not yet listed. */
     private static PastBook pastOfSymbol(Cluster cluster, Instrument holder, long timeMs) throws IOException {
         PastBook book = past(cluster, holder, timeMs);
         if (!isEmpty(book) || isRenamed(holder)) {
             return book;
         }
         List<String> others = new ArrayList<>();
-        for (OmsReply.Listing listing : cluster.venue().instruments()) {
-            if (isRenamed(listing.instrument()) && !isEmpty(past(cluster, listing.instrument(), timeMs))) {
-                others.add(listing.instrument().symbol());
+        for (Instrument former : mayHaveHadTheSymbol(cluster, holder)) {
+            if (!isEmpty(past(cluster, former, timeMs))) {
+                others.add(former.symbol());
             }
         }
         if (!others.isEmpty()) {
@@ -110,6 +115,23 @@ public final class BookCommand extends ClusterCommand {
                     + String.join(" or ", others) + "; ask for that book by that name");
         }
         return book;
+    }
+
+    /** The renamed instruments, less those whose symbol is known to have gone to another. Before rules 5 that was not recorded. */
+    private static List<Instrument> mayHaveHadTheSymbol(Cluster cluster, Instrument holder) {
+        List<OmsReply.Instruments> pages = Venue.pagesOf(cluster.venue().groups().get(0));
+        Map<Integer, Integer> formerHolders = pages.stream()
+                .flatMap(page -> page.moves().stream())
+                .collect(Collectors.toMap(OmsReply.SymbolMove::to, OmsReply.SymbolMove::from));
+        List<Instrument> all = pages.stream()
+                .flatMap(page -> page.listings().stream())
+                .map(OmsReply.Listing::instrument)
+                .toList();
+        Set<Integer> unrelated = all.stream()
+                .filter(one -> one.id() != holder.id() && !isRenamed(one))
+                .flatMap(one -> Stream.iterate(one.id(), id -> id != 0, id -> formerHolders.getOrDefault(id, 0)))
+                .collect(Collectors.toSet());
+        return all.stream().filter(one -> isRenamed(one) && !unrelated.contains(one.id())).toList();
     }
 
     private static boolean isRenamed(Instrument instrument) {
