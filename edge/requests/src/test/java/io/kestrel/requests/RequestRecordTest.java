@@ -120,6 +120,29 @@ final class RequestRecordTest {
                 () -> assertThat(rows).map(RequestTable.OUTCOME::label).containsOnly("unknown_instrument"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void copiesThatDifferAreFoundOut(boolean partsEndAlike) {
+        var comparison = new CopyComparison();
+        for (int ledger = 1; ledger <= 2; ledger++) {
+            var venue = new TestVenue(1, 5);
+            Request request = new Request();
+            request.account = 1;
+            request.price = ledger;
+            venue.send(request);
+            venue.refuse(false, partsEndAlike ? 1 : ledger);
+            venue.command(1, new OmsCall.SealRequests());
+            TestCopy copy = new TestCopy(venue, folder.resolve("ledger-" + ledger), 1).catchUp();
+            assertThat(comparison.add("ledger-" + ledger, copy.shelf.source())).isPositive();
+        }
+
+        if (partsEndAlike) {
+            assertThat(comparison.faults()).singleElement().asString().contains("ledger-1 and ledger-2 differ");
+        } else {
+            KnownBug.expectFailure("1.17", "not to be empty", () -> assertThat(comparison.faults()).isNotEmpty());
+        }
+    }
+
     @Test
     void namesABrokersKey() {
         var venue = new TestVenue(1, 5);

@@ -10,6 +10,8 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.Sizes;
+import io.kestrel.protocol.Submission;
+import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.MatchingCall;
 import io.kestrel.testkit.KnownBug;
 import java.util.List;
@@ -62,7 +64,29 @@ class LostSettingsTest {
         KnownBug.expectFailure("admin-3", "messages for matching", () -> settingsLeaveMatchingAlone(2));
     }
 
-    /** A survivor is refused if it lacks a message that matching has. */
+    @Test
+    void aSurvivorCanDoWithoutAHalt() {
+        exchange.drain();
+        assertNothingWentToMatching();
+
+        oms(1).apply(new OmsChange.SetTrading(0, TradingState.HALTED));
+
+        KnownBug.expectFailure("1.23", "messages for matching", this::assertNothingWentToMatching);
+    }
+
+    @Test
+    void aSurvivorCanDoWithoutALogonThatCancelsOnDisconnect() {
+        exchange = new Exchange(1, 2, 4);
+        TradingDesk desk = exchange.fundedDesk(1, 1_000, 0);
+        desk.buy(1, 10, 1);
+        exchange.drain();
+        assertNothingWentToMatching();
+
+        desk.logIn(Submission.CANCEL_ON_DISCONNECT);
+
+        KnownBug.expectFailure("1.23", "messages for matching", this::assertNothingWentToMatching);
+    }
+
     private void settingsLeaveMatchingAlone(int omsGroups) {
         exchange = new Exchange(omsGroups, 2, 4);
         oms(1).command(TestOms.NODE, new OmsCall.SetMemory(1L << 30, 0, 2, omsGroups));
@@ -73,6 +97,11 @@ class LostSettingsTest {
         oms(1).apply(new OmsChange.SetSizes(1, SIZES));
         oms(1).apply(new OmsChange.ReportTransfers(true));
 
+        assertNothingWentToMatching();
+    }
+
+    /** A survivor is refused if it lacks a message that matching has. */
+    private void assertNothingWentToMatching() {
         assertThat(oms(1).venue().awaitingReceipt()).as("messages for matching").isZero();
     }
 

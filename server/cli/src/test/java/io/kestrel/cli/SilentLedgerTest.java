@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,11 @@ class SilentLedgerTest {
 
             Files.move(dir.resolve("away"), folder);
             local.ok(backup + dir.resolve("sure"));
+
+            // That backup has shown that this ledger has no row of the gap that the others lack.
+            Files.move(folder, dir.resolve("away"));
+            KnownBug.expectFailure("J15", "may lack rows of", () -> local.ok(backup + dir.resolve("later")));
+            Files.move(dir.resolve("away"), folder);
             local.ok("down");
             local.ok("restore --accept-data-loss --from " + dir.resolve("unsure"));
         }

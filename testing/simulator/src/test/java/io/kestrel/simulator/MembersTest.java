@@ -14,6 +14,7 @@ import io.kestrel.replication.OlderSnapshot;
 import io.kestrel.simulator.Site.Machine;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -559,6 +560,39 @@ class MembersTest {
         matching.start();
 
         assertNoneIsElected(a.start(), b.start(), c.start());
+    }
+
+    @Test
+    void aWholeVenueThatGoesBackElectsNobodyByItsOldRoll() {
+        Machine bus = site.startOnlyNodeOf("bus-1", firstFile);
+        handOver(c, a, b, c);
+        SimDisk.Backup ofBus = bus.host.disk().backup();
+        SimDisk.Backup ofMatching = matching.host.disk().backup();
+        goBackBehindTwoReplacements();
+        swapDisk(bus, ofBus);
+        swapDisk(matching, ofMatching);
+
+        Stream.of(bus, matching, a, b, c).forEach(Machine::start);
+
+        KnownBug.expectFailure("M18", "one of them leads", () -> assertNoneIsElected(a, b, c));
+    }
+
+    @Test
+    void norDoesABusThatGoesBackAlone() {
+        var buses = new Site("bus-1");
+        ClusterConfig alone = buses.file(List.of("a1"), "oms-1", "matching-1");
+        Stream.of("oms-1", "matching-1").forEach(group -> buses.startOnlyNodeOf(group, alone));
+        Machine founder = buses.new Machine("a1", alone).format().start();
+        buses.await("the founder leads", founder::leads);
+        SimDisk.Backup old = founder.host.disk().backup();
+        founder.file = buses.file(List.of("a1", "b1", "c1"), "oms-1", "matching-1");
+        List.of(join(buses, founder, "b1"), join(buses, founder, "c1")).forEach(member -> member.host.cutPower());
+
+        swapDisk(founder, old);
+        founder.file = alone;
+        boolean leads = buses.world.runUntil(founder.start()::leads, 10 * World.SECONDS);
+
+        KnownBug.expectFailure("M18", "it leads alone", () -> assertThat(leads).as("it leads alone").isFalse());
     }
 
     private void goBackBehindTwoReplacements() {

@@ -13,6 +13,7 @@ import io.kestrel.kafka.StockConsumer;
 import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.kafka.topic.TopicAudit;
 import io.kestrel.stream.Bookmarks;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -108,6 +109,22 @@ class KafkaLostTailTest extends LoneBrokerScenario {
                 .isEqualTo(bus.topicOf(STREAM, TIMEOUT));
         assertThat(idBeforeFirstRecordOf("risk")).isEqualTo(100);
         assertTopicIsHistoryThrough(30_000);
+    }
+
+    @Test
+    void aStockConsumerIsSentOnAlthoughKafkaLostTheClosingRecord() throws IOException {
+        publishAndStop(1, 100);
+        copy(topic + "-0");
+        try (Leader restored = node(2, 1).fence()) {
+            publish(restored, 200);
+        }
+        assertThat(StockConsumer.readAll(kafka.bootstrap(), topic).id()).isEqualTo(200);
+
+        restartWithCopiesOf(topic + "-0");
+        publish(node(2, 2).fence(), 300);
+
+        long readId = StockConsumer.readAll(kafka.bootstrap(), topic).id();
+        KnownBug.expectFailure("J7", "but was: 100L", () -> assertThat(readId).isEqualTo(300));
     }
 
     @Test

@@ -31,6 +31,7 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Terms;
 import io.kestrel.protocol.Trade;
+import io.kestrel.testkit.KnownBug;
 import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,16 +72,7 @@ class OldDaysTest {
     @Test
     void theyMoveOnceTheArchiveIsThereAndAreStillReadQuickly() throws Exception {
         Path archive = folder.resolve("mounted");
-        var node = new NodeConfig(
-                "ledger-1",
-                NodeConfig.LEDGER,
-                new Address("127.0.0.1", PortBlock.onePort()),
-                folder.resolve("data"),
-                64,
-                "",
-                NodeConfig.Ports.NONE,
-                Optional.of(new NodeConfig.Archive(archive, 30)),
-                Optional.empty());
+        NodeConfig node = ledger("ledger-1", archive);
         var oms = new NodeConfig("oms-1-a", "oms-1", node.address(), folder);
         ClusterConfig config = ClusterConfig.of(PostingContract.CLUSTER, 0, 0, Tuning.DEFAULT, List.of(node, oms));
         List<Object> expected = secondDay(history, List.of());
@@ -115,6 +107,47 @@ class OldDaysTest {
             assertThat(secondDay(stopped, List.of(stopped))).isEqualTo(expected);
             assertThat(messagesRead).isLessThan(10);
         }
+    }
+
+    @Test
+    void twoLedgersDoNotLeaveTheOnlyCopiesInOnePlace() throws Exception {
+        Path archive = Files.createDirectory(folder.resolve("mounted"));
+        NodeConfig first = ledger("ledger-1", archive);
+        NodeConfig second = ledger("ledger-2", archive);
+        var oms = new NodeConfig("oms-1-a", "oms-1", first.address(), folder);
+        ClusterConfig config =
+                ClusterConfig.of(PostingContract.CLUSTER, 0, 0, Tuning.DEFAULT, List.of(first, second, oms));
+
+        try (var connections = new Connections(keys.issue(new Identity(Scope.NODE, "test", 1)), Tls.NONE);
+                EventLoop one = EventLoop.server(first.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
+                EventLoop two = EventLoop.server(second.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace)) {
+            var none = new Ledger.Revocations(key -> false, () -> true);
+            one.call(() -> new Ledger(one, config, first.name(), bus(), connections, none));
+            two.call(() -> new Ledger(two, config, second.name(), bus(), connections, none));
+            for (NodeConfig node : List.of(first, second)) {
+                NodeClient running = connections.node(node.member());
+                await(() -> running.status(TIMEOUT).waitingFor().contains("old days cannot be moved")
+                        || (Files.exists(archive.resolve(node.name()).resolve("trades-1"))
+                                && rows(node) < 3L * TRADES_A_DAY));
+            }
+
+            long mostRows = Math.max(rows(first), rows(second));
+            KnownBug.expectFailure("D31", "rows outside the archive",
+                    () -> assertThat(mostRows).as("rows outside the archive").isEqualTo(3L * TRADES_A_DAY));
+        }
+    }
+
+    private NodeConfig ledger(String name, Path archive) throws IOException {
+        return new NodeConfig(
+                name,
+                NodeConfig.LEDGER,
+                new Address("127.0.0.1", PortBlock.onePort()),
+                folder.resolve(name),
+                64,
+                "",
+                NodeConfig.Ports.NONE,
+                Optional.of(new NodeConfig.Archive(archive, 30)),
+                Optional.empty());
     }
 
     private List<Object> secondDay(RecordSource record, List<Daybook> daybooks) {

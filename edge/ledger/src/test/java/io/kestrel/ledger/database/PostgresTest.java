@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.kestrel.ledger.GeneratedBus;
+import io.kestrel.ledger.Posting;
 import io.kestrel.testkit.PortBlock;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -60,6 +61,25 @@ class PostgresTest extends PostgresContract {
 
             assertThat(pair.releasedId.get())
                     .isLessThanOrEqualTo(audit().cursor().id());
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void soIsOneThatTakesOverTwoSecondsToReadARow() throws Exception {
+        // Every transaction asks for this.
+        execute("""
+                CREATE FUNCTION public.pg_postmaster_start_time() RETURNS timestamptz LANGUAGE sql
+                AS 'SELECT pg_catalog.pg_postmaster_start_time() FROM pg_sleep(2.5)'""");
+        long startNs = System.nanoTime();
+
+        try (var pair = new LedgerPair(folder, url() + "&currentSchema=public,pg_catalog", "")) {
+            while (pair.releasedId.get() == 0) {
+                Thread.sleep(10);
+            }
+
+            assertThat(System.nanoTime() - startNs).isGreaterThan(Posting.FRESH_NS);
+            assertThat(pair.releasedId.get()).isLessThanOrEqualTo(audit().cursor().id());
         }
     }
 

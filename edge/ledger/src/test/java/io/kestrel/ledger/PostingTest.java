@@ -1,0 +1,54 @@
+package io.kestrel.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.database.Database;
+import io.kestrel.ledger.database.Mender;
+import io.kestrel.ledger.database.Poster;
+import io.kestrel.ledger.database.Tables;
+import io.kestrel.ledger.record.Copies;
+import io.kestrel.platform.Address;
+import io.kestrel.platform.real.EventLoop;
+import io.kestrel.platform.real.Keys;
+import io.kestrel.platform.real.Tls;
+import io.kestrel.testkit.KnownBug;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PostingTest {
+    private static final String STREAM = "trades-1";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aServerWhoseEveryAnswerTakesOverTwoSecondsIsStillACopy() throws Exception {
+        assertThat(copyAfterARoundTripOf(Duration.ZERO)).isPresent();
+
+        Optional<PostedExtents.Copy> slow = copyAfterARoundTripOf(Duration.ofMillis(2_500));
+
+        KnownBug.expectFailure("J14", "was empty", () -> assertThat(slow).isPresent());
+    }
+
+    private Optional<PostedExtents.Copy> copyAfterARoundTripOf(Duration trip) throws Exception {
+        var node = new NodeConfig("ledger-1", NodeConfig.LEDGER, new Address("127.0.0.1", 1), folder);
+        var keys = new Keys(Keys.newClusterSecret());
+        try (EventLoop loop = EventLoop.server(node.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
+                var tables = new Tables(Database.of(node), "cluster")) {
+            var mender = new Mender(tables, new Copies(List.of()), STREAM);
+            var posting = new Posting(loop, STREAM, mender, new TrimRelease(new GeneratedBus(0, 0), STREAM, node.name()));
+            var cursor = GeneratedBus.positionOf(31);
+            return loop.call(() -> {
+                long seenNs = loop.nanoTime() - trip.toNanos();
+                posting.onProgress(new Poster.Progress(cursor, true, "server", seenNs, "", ""), OptionalLong.of(0));
+                return posting.copy(node.name());
+            });
+        }
+    }
+}
