@@ -8,6 +8,10 @@ Listed by a model that read the manual, which promised the opposite on the same 
 
 **Cost.** A replica that has heard no leader for 2 s, or is that far behind, holds back reports, books and trades that it has already committed.
 
-**What is left.** Such a process still gets a cut-off node's status. And a ledger that hears no order management lets other ledgers copy its record, since `LedgerPort.mayServe` exempts them. Neither was tried, and neither has a test.
+**Ledgers.** One that heard no order management still let any ledger's key copy its record. That key now needs the lease too, for all but how far the copy reaches, which the trim depends on.
+So while every order-management group is away, no ledger is rebuilt or mended from another. It takes the refusal as it takes a silent peer.
+`SqliteTest.aLedgerPostsEveryGroupsTradesAndAnswersForThem` failed without this.
+
+**What is left.** Such a process still gets a cut-off node's status. No fix was tried. The same test expects that to fail.
 
 **Test.** `OutsideKeysTest.aReplicaThatIsCutOffSendsNoMessageToAProcess...`, which failed for both scopes without the fix.

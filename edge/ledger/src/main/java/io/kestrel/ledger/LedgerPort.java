@@ -11,6 +11,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
 import io.kestrel.platform.Unread;
 import io.kestrel.platform.Worker;
 import io.kestrel.protocol.NoOtherCase;
@@ -124,7 +125,7 @@ final class LedgerPort implements Link.Listener {
                 && ask.question() instanceof Question.Accept
                 && !Rights.ADMINS.include(link.identity().scope())) {
             send(link, new NodeMessage.Rejected(call.call(), "accepting a gap needs an admin key"));
-        } else if (mayServe(link)) {
+        } else if (mayServe(link, query)) {
             serve(link, call.call(), query);
         } else if (unvetted.size() < MAX_WAITING) {
             unvetted.add(new Unvetted(link, call.call(), query, platform.nanoTime() + VETTING_NS));
@@ -135,6 +136,13 @@ final class LedgerPort implements Link.Listener {
 
     private boolean mayServe(Link link) {
         return !link.identity().isOutside() || revocations.known().getAsBoolean();
+    }
+
+    /** Another ledger's key can be revoked too, so unvetted it learns only how far this copy reaches. */
+    private boolean mayServe(Link link, LedgerCall query) {
+        return (link.identity().scope() == Scope.LEDGER && !(query instanceof LedgerCall.GetHoldings))
+                ? revocations.known().getAsBoolean()
+                : mayServe(link);
     }
 
     private boolean vet(long nowNs) {

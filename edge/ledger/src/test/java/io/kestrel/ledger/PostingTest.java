@@ -42,7 +42,8 @@ class PostingTest {
         try (EventLoop loop = EventLoop.server(node.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
                 var tables = new Tables(Database.of(node), "cluster")) {
             var mender = new Mender(tables, new Copies(List.of()), STREAM);
-            var posting = new Posting(loop, STREAM, mender, new TrimRelease(new GeneratedBus(0, 0), STREAM, node.name()));
+            var posting =
+                    new Posting(loop, STREAM, mender, new TrimRelease(new GeneratedBus(0, 0), STREAM, node.name()));
             var cursor = GeneratedBus.positionOf(31);
             return loop.call(() -> {
                 long seenNs = loop.nanoTime() - trip.toNanos();

@@ -139,7 +139,10 @@ final class RequestRecordTest {
         if (partsEndAlike) {
             assertThat(comparison.faults()).singleElement().asString().contains("ledger-1 and ledger-2 differ");
         } else {
-            KnownBug.expectFailure("1.17", "not to be empty", () -> assertThat(comparison.faults()).isNotEmpty());
+            KnownBug.expectFailure(
+                    "1.17",
+                    "not to be empty",
+                    () -> assertThat(comparison.faults()).isNotEmpty());
         }
     }
 

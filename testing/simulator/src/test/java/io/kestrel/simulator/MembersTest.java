@@ -592,7 +592,10 @@ class MembersTest {
         founder.file = alone;
         boolean leads = buses.world.runUntil(founder.start()::leads, 10 * World.SECONDS);
 
-        KnownBug.expectFailure("M18", "it leads alone", () -> assertThat(leads).as("it leads alone").isFalse());
+        KnownBug.expectFailure(
+                "M18",
+                "it leads alone",
+                () -> assertThat(leads).as("it leads alone").isFalse());
     }
 
     private void goBackBehindTwoReplacements() {

@@ -119,8 +119,10 @@ class OldDaysTest {
                 ClusterConfig.of(PostingContract.CLUSTER, 0, 0, Tuning.DEFAULT, List.of(first, second, oms));
 
         try (var connections = new Connections(keys.issue(new Identity(Scope.NODE, "test", 1)), Tls.NONE);
-                EventLoop one = EventLoop.server(first.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
-                EventLoop two = EventLoop.server(second.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace)) {
+                EventLoop one =
+                        EventLoop.server(first.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
+                EventLoop two =
+                        EventLoop.server(second.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace)) {
             var none = new Ledger.Revocations(key -> false, () -> true);
             one.call(() -> new Ledger(one, config, first.name(), bus(), connections, none));
             two.call(() -> new Ledger(two, config, second.name(), bus(), connections, none));
@@ -132,7 +134,9 @@ class OldDaysTest {
             }
 
             long mostRows = Math.max(rows(first), rows(second));
-            KnownBug.expectFailure("D31", "rows outside the archive",
+            KnownBug.expectFailure(
+                    "D31",
+                    "rows outside the archive",
                     () -> assertThat(mostRows).as("rows outside the archive").isEqualTo(3L * TRADES_A_DAY));
         }
     }

@@ -79,7 +79,8 @@ class PostgresTest extends PostgresContract {
             }
 
             assertThat(System.nanoTime() - startNs).isGreaterThan(Posting.FRESH_NS);
-            assertThat(pair.releasedId.get()).isLessThanOrEqualTo(audit().cursor().id());
+            assertThat(pair.releasedId.get())
+                    .isLessThanOrEqualTo(audit().cursor().id());
         }
     }
 

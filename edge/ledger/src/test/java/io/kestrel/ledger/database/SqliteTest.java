@@ -66,6 +66,7 @@ class SqliteTest extends MendingContract {
                         new NodeConfig("oms-2-a", "oms-2", ledger.address(), folder)));
         Duration timeout = Duration.ofSeconds(30);
         Identity revoked = new Identity(Scope.ADMIN, "left", 1);
+        Identity peer = new Identity(Scope.LEDGER, "ledger-b", 1);
         // Only order management has told of this one. The record lacks it.
         Identity learnt = new Identity(Scope.READ, "leaked", 1);
         try (Tables tables = new Tables(Database.of(ledger), CLUSTER)) {
@@ -82,6 +83,7 @@ class SqliteTest extends MendingContract {
                 var recovery = new Connections(keys.issue(Identity.RECOVERY), Tls.NONE);
                 var leaked = new Connections(keys.issue(learnt), Tls.NONE);
                 var former = new Connections(keys.issue(revoked), Tls.NONE);
+                var captured = new Connections(keys.issue(peer), Tls.NONE);
                 var trader = new Connections(keys.issue(new Identity(Scope.TRADE, "1", 1)), Tls.NONE)) {
             var heard = new AtomicBoolean(true);
             var revocations = new Ledger.Revocations(
@@ -108,12 +110,22 @@ class SqliteTest extends MendingContract {
             assertRefusedAsRevoked(leaked.node(ledger.member()));
             assertThatThrownBy(() -> trader.node(ledger.member()).status(timeout))
                     .isInstanceOf(KestrelException.class);
+            var copier = new LedgerClient(captured.node(ledger.member()));
+            assertThat(copier.read(TRADES, 0)).isInstanceOf(Piece.Held.class);
 
             heard.set(false);
 
             assertRefusedAsRevoked(leaked.node(ledger.member()));
             assertThatThrownBy(() -> new LedgerClient(former.node(ledger.member())).read(TRADES, 0))
                     .hasMessageContaining("cannot tell whether the key has been revoked");
+            assertThatThrownBy(() -> copier.read(TRADES, 0))
+                    .hasMessageContaining("cannot tell whether the key has been revoked");
+            assertThatCode(() -> copier.holdings(timeout)).doesNotThrowAnyException();
+            KnownBug.expectFailure(
+                    "D22",
+                    "to raise a throwable",
+                    () -> assertThatThrownBy(
+                            () -> captured.node(ledger.member()).status(timeout)));
             KnownBug.expectFailure(
                     "L15",
                     "cannot tell whether the key has been revoked",

@@ -119,7 +119,8 @@ public final class BookCommand extends ClusterCommand {
 
     /** The renamed instruments, less those whose symbol is known to have gone to another. Before rules 5 that was not recorded. */
     private static List<Instrument> mayHaveHadTheSymbol(Cluster cluster, Instrument holder) {
-        List<OmsReply.Instruments> pages = Venue.pagesOf(cluster.venue().groups().get(0));
+        List<OmsReply.Instruments> pages =
+                Venue.pagesOf(cluster.venue().groups().get(0));
         Map<Integer, Integer> formerHolders = pages.stream()
                 .flatMap(page -> page.moves().stream())
                 .collect(Collectors.toMap(OmsReply.SymbolMove::to, OmsReply.SymbolMove::from));
@@ -131,7 +132,9 @@ public final class BookCommand extends ClusterCommand {
                 .filter(one -> one.id() != holder.id() && !isRenamed(one))
                 .flatMap(one -> Stream.iterate(one.id(), id -> id != 0, id -> formerHolders.getOrDefault(id, 0)))
                 .collect(Collectors.toSet());
-        return all.stream().filter(one -> isRenamed(one) && !unrelated.contains(one.id())).toList();
+        return all.stream()
+                .filter(one -> isRenamed(one) && !unrelated.contains(one.id()))
+                .toList();
     }
 
     private static boolean isRenamed(Instrument instrument) {

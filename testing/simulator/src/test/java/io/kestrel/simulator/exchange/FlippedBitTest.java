@@ -32,7 +32,8 @@ class FlippedBitTest {
         leader.tamper(machine -> BadMemory.flipLowestBit(state.holdings.lineOf(HOLDING), AVAILABLE_FIELD));
 
         List<OmsReply.Balance> after = balancesOf(account);
-        KnownBug.expectFailure("S15", "available=" + (available ^ 1), () -> assertThat(after).isEqualTo(before));
+        KnownBug.expectFailure(
+                "S15", "available=" + (available ^ 1), () -> assertThat(after).isEqualTo(before));
     }
 
     private List<OmsReply.Balance> balancesOf(int account) {
