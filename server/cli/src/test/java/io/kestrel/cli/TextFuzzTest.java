@@ -101,6 +101,7 @@ class TextFuzzTest {
 
     private final HttpClient client = HttpClient.newHttpClient();
     private int unique;
+    private boolean lastLogonWasClosed;
     private AccessCluster venue;
     private NodeConfig gateway;
 
@@ -238,11 +239,15 @@ class TextFuzzTest {
 
     /** The session must go on to answer a query, or be closed with a cause that lies with the trader. */
     private void exchange(String logon, String message) throws Exception {
+        boolean mayBeOvertaken = lastLogonWasClosed;
         try (JsonTrader json =
                 new JsonTrader(client, "ws://127.0.0.1:" + gateway.ports().webSocket())) {
             json.send("{" + logon.replace("#", "" + ++unique).replace('|', ',') + "}");
             JsonNode heard = json.expect("{}");
-            if (heard.path("detail").asText().startsWith("another client logged on while this logon waited")) {
+            lastLogonWasClosed = heard.has("cause");
+            if (mayBeOvertaken
+                    && heard.path("detail").asText().startsWith("another client logged on while this logon waited")) {
+                lastLogonWasClosed = false;
                 // The logon of the connection before, which was closed unanswered, came in between.
                 exchange(logon, message);
                 return;
