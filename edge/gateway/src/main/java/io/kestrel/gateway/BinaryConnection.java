@@ -116,7 +116,8 @@ final class BinaryConnection implements BrokerPort {
     }
 
     private void listenAsNeeded() {
-        deaf = readsAhead ? held.isFull() : paused;
+        boolean hasRoom = held.reserveRead(readsAhead);
+        deaf = readsAhead ? !hasRoom : paused;
         socket.pause(deaf);
         link.pauseReads(deaf);
     }

@@ -9,12 +9,13 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class HeldFrames {
     private static final int FRAME_OVERHEAD_BYTES = 32;
 
-    /** With less room than this, a read is not begun. */
-    private static final int LEAST_BYTES = 4 << 10;
+    /** What the smallest requests of one read take up. */
+    private static final int READ_BYTES = 192 << 10;
 
     private final ArrayDeque<byte[]> frames = new ArrayDeque<>();
     private final MemoryPool.Share share;
     private long bytes;
+    private long reservedBytes;
 
     HeldFrames(MemoryPool pool) {
         share = pool.new Share();
@@ -35,6 +36,7 @@ final class HeldFrames {
 
     void clear() {
         frames.clear();
+        reservedBytes = 0;
         count(-bytes);
     }
 
@@ -42,13 +44,17 @@ final class HeldFrames {
         return frames.isEmpty();
     }
 
-    boolean isFull() {
-        return bytes + LEAST_BYTES > share.pool().freeBytes() / 4;
+    /** Sets room aside for the next read, since a whole crowd can be allowed one before any has come. Returns whether it did. */
+    boolean reserveRead(boolean wanted) {
+        boolean fits = bytes + READ_BYTES <= (share.pool().freeBytes() + reservedBytes) / 4;
+        reservedBytes = wanted && fits ? READ_BYTES : 0;
+        count(0);
+        return reservedBytes != 0;
     }
 
     private void count(long change) {
         bytes += change;
         // Nothing limits the number of binary traders, so none has a floor that goes uncounted.
-        share.hold(MemoryPool.FLOOR_BYTES + bytes);
+        share.hold(MemoryPool.FLOOR_BYTES + bytes + reservedBytes);
     }
 }
