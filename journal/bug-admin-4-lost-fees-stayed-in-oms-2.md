@@ -4,9 +4,12 @@ Found by a model that tested the operator's tools. The lost change had reached `
 
 **Cause.** The survivor gave the next change the lost one's version, and a group keeps the highest.
 
-**Fix.** Versions go on from where report numbers do, which leap at each forced admission and restore. A leap alone would leave the groups differing until the next change,
-so the survivor also restates all its settings. A group writes no history for settings that it already has. A delisting is never undone: [it goes back to oms-1](bug-admin-5-instrument-number-used-twice.md).
+**Fix.** Versions go on from where report numbers do, which leap at each forced admission and restore. Each forced admission, restore or promotion renumbers all of `oms-1`'s settings, so the next command or `setup` replaces the lost ones.
+A group writes no history for settings that it already has. A delisting is never undone: [it goes back to oms-1](bug-admin-5-instrument-number-used-twice.md).
 
-**Cost.** With several groups, a forced admission sends matching one message for each instrument.
+**What failed.** The survivor first sent all its settings to matching, so that the others followed unaided ("Restate the settings after a forced admission"). `RecoveryChainTest` then failed: a second survivor lacked
+those messages, and was refused, as in [admin-3](bug-admin-3-survivor-lacked-only-fees.md).
+
+**What is left.** The groups differ until `setup` or the next change, which `verify` reports. Once a survivor may lack messages about settings, they can be sent again.
 
 **Test.** `LostSettingsTest`.

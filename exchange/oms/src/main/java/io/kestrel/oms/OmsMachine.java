@@ -450,6 +450,7 @@ public final class OmsMachine implements Machine {
             record.noticeLife(timeMs);
         }
         if (before < 6 && version >= 6) {
+            sessions.brokers.startRules6(timeMs);
             matching.settings.startRules6(
                     before, state.venue.matchingGroups().stream().anyMatch(each -> settledThrough(each) > 0));
         }
@@ -491,6 +492,7 @@ public final class OmsMachine implements Machine {
                 state.venue.matchingGroups().forEach(matching.states::handOverVenue);
             }
             if (restored || forced) {
+                matching.settings.onRecovery();
                 opening.start(restored ? Change.Cause.RESTORE : Change.Cause.FORCED_ADMISSION, timeMs);
             }
         }

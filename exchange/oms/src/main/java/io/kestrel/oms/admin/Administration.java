@@ -112,7 +112,6 @@ public final class Administration {
                 "went on from a forced member: changes made after the entry before this one may have been lost",
                 "");
         publish(entry, List.of());
-        matching.settings.onForcedAdmission();
     }
 
     /** Matching has passed on the first group's settings. */

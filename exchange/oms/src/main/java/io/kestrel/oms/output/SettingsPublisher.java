@@ -34,8 +34,7 @@ public final class SettingsPublisher {
         if (!decides()) {
             return;
         }
-        // Like report numbers, versions go on beyond any that a lost log can have given out.
-        settings.setVersion(instrument, Math.max(settings.version(instrument), state.accounts.reportsStart()) + 1);
+        renumber(instrument);
         // A survivor that lacks a message to matching is refused. A group that is added later gets the settings from
         // setup.
         if (!state.peers.isAlone()) {
@@ -45,10 +44,20 @@ public final class SettingsPublisher {
         }
     }
 
-    /** Other groups may have copies of changes that this one has lost, so all its settings replace theirs. */
-    public void onForcedAdmission() {
-        onChanged(0);
-        venue.listed.after(0).forEach(this::onChanged);
+    /**
+     * A command may have given other groups changes that this one has lost, so all its settings become newer than theirs. They go back by
+     * command too: a message to matching would have the next survivor refused.
+     */
+    public void onRecovery() {
+        if (decides()) {
+            renumber(0);
+            venue.listed.after(0).forEach(this::renumber);
+        }
+    }
+
+    /** Like report numbers, versions go on beyond any that a lost log can have given out. */
+    private void renumber(int instrument) {
+        settings.setVersion(instrument, Math.max(settings.version(instrument), state.accounts.reportsStart()) + 1);
     }
 
     /** For a matching group that is new, or that passed over what it was sent under older rules. */

@@ -189,11 +189,22 @@ public final class BrokerLogins {
             insert(claims, claims.size(), login);
             oustTraders(claims.size() - 1);
             if (state.venue.hasRules6()) {
-                // It takes rights away, so a recovery must see it as it sees a revocation.
-                Identity key = keyOf(claims, claims.size() - 1);
-                changes.accept(state.auditTrail.add(traders.leases().logTimeMs(), key, BrokerClaim.actionOf(key), ""));
+                publish(keyOf(claims, claims.size() - 1), traders.leases().logTimeMs());
             }
         }
+    }
+
+    /** Earlier rules published no claim, and the backup that was taken for the upgrade may lack some. */
+    public void startRules6(long timeMs) {
+        claims.rows()
+                .mapToObj(claim -> keyOf(claims, claim))
+                .filter(key -> !revocations.contains(key))
+                .forEach(key -> publish(key, timeMs));
+    }
+
+    /** A claim takes rights away, so a recovery must see it as it sees a revocation. */
+    private void publish(Identity key, long timeMs) {
+        changes.accept(state.auditTrail.add(timeMs, key, BrokerClaim.actionOf(key), ""));
     }
 
     private void oustTraders(int claim) {

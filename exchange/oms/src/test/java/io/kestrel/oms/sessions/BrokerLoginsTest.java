@@ -178,12 +178,7 @@ class BrokerLoginsTest {
 
         old.machine.startRules(6, old.timeMs);
 
-        KnownBug.expectFailure(
-                "admin-7",
-                "restated claims",
-                () -> assertThat(changes.lastId() - before)
-                        .as("restated claims")
-                        .isOne());
+        assertThat(changes.lastId() - before).as("restated claims").isOne();
     }
 
     @Test
