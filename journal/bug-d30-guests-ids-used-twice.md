@@ -4,7 +4,7 @@ Listed by a model that compared the manual with promise 2. On real processes: te
 
 **Cause.** The venue's streams have senders that remember their IDs. A guest's IDs were known only to the bus.
 
-**Fix (rules 6).** The list that `oms-1` keeps for the bus also has each guest's stream, its owner and its end. The leader copies the ends there and then logs that it has. Only that releases messages to readers.
+**Fix (rules 6).** The list that `oms-1` keeps for the bus also has each guest's stream, its owner and its end. The leader copies the ends there and then logs that it has. Only that releases messages to readers and confirms them to the publisher.
 A new leader takes nothing from a guest until it has compared the lists. A stream that is behind its end refuses its publisher and raises an alarm, until `repair-bus` skips the lost IDs.
 After a restore the list may be old, so the skip also leaves the earlier generations' IDs. A skip drops all before it, so it is refused while a consumer has yet to commit what is held.
 
@@ -20,8 +20,6 @@ The test also needed `skip-consumer` on such a stream, which sent no checksum an
 | Keep the messages in `oms-1` too | A guest could fill the log that orders go through |
 
 **Cost.** A guest's message waits for a commit in `oms-1`, a second one on the bus, and up to two polls of 10 ms. That was not timed. The streams stop while `oms-1` has no leader. A publisher that kept its own copy can no longer refill a loss.
-
-**Open.** The publisher's confirmation does not wait for that copy, so a loss before it can confirm an ID twice. No reader has seen the first content. `LeaderDesk` has yet to send it through `confirmToGuest`.
 
 **What is left.** The lost messages stay lost. IDs are reused if `oms-1` and the bus both go back within a generation, or if a restore predates the stream and the bus is lost too. The checksums of [R35](bug-r35-late-commit-of-lost-messages.md) then stop the consumers.
 

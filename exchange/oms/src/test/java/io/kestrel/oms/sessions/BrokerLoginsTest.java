@@ -19,7 +19,6 @@ import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

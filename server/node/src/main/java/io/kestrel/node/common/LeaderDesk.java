@@ -90,15 +90,11 @@ public final class LeaderDesk {
                     0,
                     applied -> {
                         relay.ifPresent(ResultRelay::onFenceApplied);
-                        session.send(
-                                applied.refusal() == null
-                                        ? tailOf(stream, attempt)
-                                        : new NodeMessage.Refused(
-                                                stream,
-                                                attempt,
-                                                applied.refusal(),
-                                                adapter.senderOf(
-                                                        stream, fence.epoch().generation())));
+if (applied.refusal() == null) {
+answer(session, stream, attempt, null);
+} else {
+session.send(new NodeMessage.Refused(stream, attempt, applied.refusal(), adapter.senderOf(stream, fence.epoch().generation())));
+}
                     });
             relay.ifPresent(ResultRelay::onFenceProposed);
         }
@@ -133,11 +129,9 @@ public final class LeaderDesk {
                     bytes,
                     applied -> {
                         relay.ifPresent(early -> early.onApplied(adapter.inlet(stream), applied.refusal() != null));
-                        if (applied.refusal() == null) {
+                        if (applied.refusal() == null && session.scope() == Scope.NODE) {
                             confirmations.onAppended(session, tailOf(stream, attempt));
-                            if (session.scope() == Scope.NODE) {
-                                proposer.time(stream, timedId);
-                            }
+                            proposer.time(stream, timedId);
                         } else {
                             answer(session, stream, attempt, applied.refusal());
                         }
@@ -280,7 +274,13 @@ public final class LeaderDesk {
     }
 
     private void answer(CallerSession session, String stream, long attempt, NodeMessage.@Nullable Refusal refusal) {
-        session.send(refusal != null ? new NodeMessage.Refused(stream, attempt, refusal) : tailOf(stream, attempt));
+        if (refusal != null) {
+            session.send(new NodeMessage.Refused(stream, attempt, refusal));
+        } else if (session.scope() == Scope.NODE) {
+            session.send(tailOf(stream, attempt));
+        } else {
+            program.confirmToGuest(session, tailOf(stream, attempt));
+        }
     }
 
     private NodeMessage.Tail tailOf(String stream, long attempt) {
