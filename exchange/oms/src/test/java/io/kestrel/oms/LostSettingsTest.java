@@ -42,10 +42,10 @@ class LostSettingsTest {
         oms(1).machine.startEra(promoted ? 0 : 1_800_000_000, oms(1).timeMs);
         exchange.drain();
 
-        if (promoted) {
-            KnownBug.expectFailure("admin-4", "5 bps", () -> assertThat(fees(2)).isEqualTo(fees(1)));
-            return;
-        }
+        KnownBug.expectFailure("admin-4", "5 bps", () -> assertThat(fees(2)).isEqualTo(fees(1)));
+        // As setup does.
+        oms(2).apply(new OmsChange.CopySettings(oms(1).query(new OmsCall.GetSettings(0), OmsReply.SettingsPage.class)
+                .settings()));
         assertThat(fees(2)).isEqualTo(fees(1));
         assertThat(listings(2)).isEqualTo(listings(1));
         assertThat(oms(2).venue().nextAuditNumber()).isEqualTo(history + 2);

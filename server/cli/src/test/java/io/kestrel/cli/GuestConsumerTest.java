@@ -11,7 +11,6 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
 import io.kestrel.operations.recovery.BusRepair;
 import io.kestrel.protocol.BusCall;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,8 +73,7 @@ class GuestConsumerTest {
                                 () -> describe(cluster).tail().id() == 6))
                         .isTrue();
                 assertThat(risk.poll(Duration.ofSeconds(1))).isEmpty();
-                KnownBug.expectFailure(
-                        "D30", "not to be done", () -> assertThat(confirmed).isNotDone());
+                assertThat(confirmed).isNotDone();
 
                 local.ok("start " + OMS);
                 assertThat(readThrough(risk, 6)).containsExactly(5L, 6L);

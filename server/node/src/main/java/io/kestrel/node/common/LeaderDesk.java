@@ -90,11 +90,15 @@ public final class LeaderDesk {
                     0,
                     applied -> {
                         relay.ifPresent(ResultRelay::onFenceApplied);
-if (applied.refusal() == null) {
-answer(session, stream, attempt, null);
-} else {
-session.send(new NodeMessage.Refused(stream, attempt, applied.refusal(), adapter.senderOf(stream, fence.epoch().generation())));
-}
+                        if (applied.refusal() == null) {
+                            answer(session, stream, attempt, null);
+                        } else {
+                            session.send(new NodeMessage.Refused(
+                                    stream,
+                                    attempt,
+                                    applied.refusal(),
+                                    adapter.senderOf(stream, fence.epoch().generation())));
+                        }
                     });
             relay.ifPresent(ResultRelay::onFenceProposed);
         }
