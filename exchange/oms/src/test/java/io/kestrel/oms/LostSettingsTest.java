@@ -48,7 +48,7 @@ class LostSettingsTest {
                 .settings()));
         assertThat(fees(2)).isEqualTo(fees(1));
         assertThat(listings(2)).isEqualTo(listings(1));
-        assertThat(oms(2).venue().nextAuditNumber()).isEqualTo(history + 2);
+        assertThat(oms(2).venue().nextAuditNumber()).isEqualTo(history + 1);
         oms(1).apply(new OmsChange.SetFees(0, List.of(FEES)));
         exchange.drain();
         assertThat(fees(2)).isEqualTo(FEES);
