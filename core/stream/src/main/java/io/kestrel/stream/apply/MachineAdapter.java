@@ -243,12 +243,7 @@ public final class MachineAdapter implements StateMachine {
 
     @Override
     public void makeDurable(WritePace pace, Runnable done) {
-        Runnable sync = () -> buffers.makeDurable(pace, done);
-        if (held.isEmpty()) {
-            sync.run();
-        } else {
-            held.getLast().waiting.add(sync);
-        }
+        buffers.makeDurable(pace, done);
     }
 
     @Override
