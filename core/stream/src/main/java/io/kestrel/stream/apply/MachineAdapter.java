@@ -243,6 +243,7 @@ public final class MachineAdapter implements StateMachine {
 
     @Override
     public void makeDurable(WritePace pace, Runnable done) {
+        held.forEach(delivery -> delivery.outputs.forEach(PendingOutputs.Written::release));
         buffers.makeDurable(pace, done);
     }
 
