@@ -243,8 +243,12 @@ public final class MachineAdapter implements StateMachine {
 
     @Override
     public void makeDurable(WritePace pace, Runnable done) {
-        held.forEach(delivery -> delivery.outputs.forEach(PendingOutputs.Written::release));
-        buffers.makeDurable(pace, done);
+        Runnable sync = () -> buffers.makeDurable(pace, done);
+        if (held.isEmpty()) {
+            sync.run();
+        } else {
+            held.getLast().waiting.add(sync);
+        }
     }
 
     @Override
