@@ -9,7 +9,24 @@ The group served once the byte was put back. In the simulator it also does once 
 **Cause.** `Installer.replaceIfValid` heals a bad snapshot by taking another. `MachineAdapter.makeDurable` keeps that from becoming valid until a majority has computed its state. That needs the follower, which needs the snapshot.
 By reading, 0.5.0 has no such wait, and restarting the leader makes things worse: it would set its snapshot aside, and lose the only running copy of the state.
 
-**Test.** `UnconfirmedSnapshotTest.soDoesOneThatMustBeReplaced` is expected to fail. `aSoundSnapshotLetsTheGroupResume` is its control.
+**Test.** `UnconfirmedSnapshotTest.soDoesOneThatMustBeReplaced` is expected to fail. `aSoundSnapshotLetsTheGroupResume` is its control,
+and `aCopyOfADivergedStateDoesNotConfirmIt` is what a fix must keep.
+
+## What was tried
+
+All three ran in the simulator, and were reverted.
+
+| Commit | Outcome |
+| --- | --- |
+| "Try offering a snapshot before its state is agreed", close to the finder's proposal | Still no leader serves. The follower loads the snapshot, and then waits for the output that goes with it, which the leader has not released |
+| "Try handing over a snapshot's unreleased output too" | Too wide, since every snapshot then releases output. Plain trading broke the check `RESULTS_BEFORE_TRADES` |
+| "Try trusting a leader whose snapshot is bad" | The group resumes. But a diverged leader serves too, confirmed by a copy of its own state, which brings back [S15](bug-s15-diverged-leader-beside-a-replay.md) |
+
+To check the last commands, the follower must compute them from a state that precedes them. Its own is older than any running member's log, the leader's file is bad, and the leader's memory is already past them.
+So the two running members hold no second computation, and a wait is better than a wrong answer.
+
+**Left to try.** Keep the previous snapshot and its log, at twice the disk. Or reread the valid snapshot in the background, which narrows the window and does not close it.
+Also missing are an alarm that says not to restart the leader, and a tested way out if the third member never returns.
 
 ## The finder's other leads
 

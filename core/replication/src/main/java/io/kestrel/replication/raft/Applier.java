@@ -130,11 +130,6 @@ final class Applier {
         }
     }
 
-    void releaseUnagreed() {
-        held.clear();
-        release();
-    }
-
     private boolean canRelease() {
         return !held.isEmpty() && held.peekLong() <= agreement.agreedIndex();
     }

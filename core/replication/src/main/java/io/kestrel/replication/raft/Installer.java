@@ -163,7 +163,6 @@ final class Installer {
 
     private void replaceIfValid(long snapshotId) {
         if (snapshotId == snapshots.valid().id() && !snapshots.isBusy()) {
-            applier.releaseUnagreed();
             compactor.requestSnapshot();
         }
     }
