@@ -360,6 +360,27 @@ class BrokerSessionsTest {
         }
     }
 
+    @Test
+    void aSlowLogonDoesNotExpireAFirstOrderThatComesLater() {
+        TradingFloor floor = new TradingFloor();
+        floor.world.runFor(World.SECONDS);
+        SimReplica leader = floor.exchange.awaitLeader(floor.exchange.group("oms-1"));
+        List<SimHost> members = floor.exchange.group("oms-1").hosts();
+        members.forEach(host -> host.disk().setStuck(true));
+        Desk desk = new Desk(
+                floor, KEY, BrokerOptions.DEFAULT.withTrading(TraderOptions.DEFAULT.withDeadlineMs(100)), WATCHED);
+        floor.world.runFor(250 * World.MILLIS);
+        members.forEach(host -> host.disk().setStuck(false));
+        floor.await("the broker is ready", desk.session::isReady);
+        floor.world.runFor(World.SECONDS);
+
+        desk.order(FIRST_ACCOUNT, true);
+        desk.awaitAnswers();
+
+        assertThat(leader.hasRole("leader")).isTrue();
+        assertThat(desk.answers.values()).containsExactly(Outcome.ACCEPTED);
+    }
+
     private static Desk ready(TradingFloor floor, BrokerOptions options) {
         Desk desk = new Desk(floor, KEY, options, WATCHED, OTHER);
         floor.await("the broker is ready", desk.session::isReady);

@@ -63,7 +63,9 @@ public final class Lease {
     }
 
     public void poll(long nowNs) {
-        if (nowNs - renewedNs < RENEWAL_NS || (holders.isEmpty() && leavers.isEmpty())) {
+        // Brokers hold no lease. A renewal that nobody needs does nothing, but its confirmation tells the log's time.
+        boolean renews = !holders.isEmpty() || (submitter.clock.isDoubtful() && submitter.waitNs(nowNs) == 0);
+        if (nowNs - renewedNs < RENEWAL_NS || (!renews && leavers.isEmpty())) {
             return;
         }
         renewedNs = nowNs;
@@ -75,7 +77,7 @@ public final class Lease {
         if (!calling && (submitter.hasWaitingControl() || submitter.waitNs(nowNs) >= RENEWAL_NS / 2)) {
             overtake();
         }
-        if (!holders.isEmpty() && submitter.hasRoomForControl()) {
+        if (renews && submitter.hasRoomForControl()) {
             Submission.lease(submitter.control(), id);
         }
     }

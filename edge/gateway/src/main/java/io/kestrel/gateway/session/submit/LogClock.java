@@ -6,6 +6,8 @@ package io.kestrel.gateway.session.submit;
  * that leaves doubt, the earlier time is taken, so that a delay can only shorten a deadline, until a prompt confirmation comes.
  */
 public final class LogClock {
+    private static final long PROMPT_MS = 50;
+
     /** Counts the changes of leader. */
     private long reign;
 
@@ -16,6 +18,7 @@ public final class LogClock {
     private long reignStartNs;
 
     private long offsetMs;
+    private boolean doubtful;
 
     static long millisOf(long nanoTime) {
         return Math.floorDiv(nanoTime, 1_000_000);
@@ -29,8 +32,15 @@ public final class LogClock {
         long mostMs = entryMs - millisOf(Math.max(sentNs, reignStartNs)) + 1;
         if (toldReign < 0 || offsetMs < leastMs || offsetMs > mostMs) {
             offsetMs = leastMs;
+            doubtful = true;
         }
+        doubtful &= mostMs - offsetMs > PROMPT_MS;
         toldReign = reign;
+    }
+
+    /** Whether it rests on a slow confirmation, and so may be far too early. */
+    boolean isDoubtful() {
+        return doubtful;
     }
 
     /** The next leader may be of a restored group, under older rules. */
