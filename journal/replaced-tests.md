@@ -332,8 +332,8 @@ A model that wrote none of them read the changes from c37f73cc to 5a035763. It r
 | --- | --- |
 | `SlowLinks` | Four steps a commit are right, but the way to traders had one too many. **Restored** |
 | `SecondFollowerTest`'s poll | 394 us was fitted to a measurement, and 1 us from "slow". **Restored** to 385, on quicker simulated disks |
-| `ReplayTest.outputDoesNotWaitForAFollowersReplay` | S15 withdraws that promise, but its heir gave the election 60 s. **Restored**: election and output share one second from the replay's end, and the processor stays slow |
-| `ReplayTest.aSnapshotOfAStateThatWasCompared...` | Deleted as the bug's behaviour, wrongly: this is lost availability. **Restored** with the same staging: no leader while both others replay, and one within a second of the first's end |
+| `ReplayTest.outputDoesNotWaitForAFollowersReplay` | S15 withdraws that promise, but its heir gave the election 60 s. **Restored**: the processor stays slow, the replayed state must be agreed within a second of `status` ceasing to name the replay, and output gets the old second from there. A first try timed from `applied_index`, which itself waits for the election, and gave a replay of 22 s only 20 |
+| `ReplayTest.aSnapshotOfAStateThatWasCompared...` | Deleted as the bug's behaviour, wrongly: this is lost availability. **Restored** with the same staging: no leader while both others replay, and then the same two bounds for agreement and a leader |
 | Planted bug `CHANGE_WHILE_IDLE_UNNOTICED` | Its code was still there, unguarded. **Restored**, with a new case in `DivergenceTest` |
 | `UNCOMPARED_STATE_LEADS`, `LEADER_WAITS_FOR_A_REPLAY` | Rightly gone with their code |
 | `TextFuzzTest` | The old one was wrong, since the manual allows that refusal. Slightly looser: it retried without a bound, where one retry after an unanswered logon will do |

@@ -15,6 +15,7 @@ import io.kestrel.simulator.world.World;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -222,6 +223,7 @@ class ReplayTest {
 
         scenario.group("oms-1").hosts().forEach(SimHost::start);
 
+        scenario.waitSeconds(1);
         // A power cut may lose the news that the last few entries were committed.
         awaitReplay(leader, committedIndex - 100);
         assertThat(scenario.group("oms-1").replicas())
@@ -381,12 +383,14 @@ class ReplayTest {
                 < scenario.statusOf(replica).commitIndex() - 100;
     }
 
+    /** The applied index counts only agreed entries, so it cannot tell the replay's end from the election's. */
     private void awaitReplay(SimReplica replica, long index) {
-        scenario.exchange.await(
-                replica + " has replayed",
-                () -> replica.status()
-                        .filter(status -> status.appliedIndex() >= index)
-                        .isPresent());
+        BooleanSupplier replays = () -> scenario.statusOf(replica).waitingFor().equals("the replay of its log");
+        assertThat(scenario.world.runUntil(replays, World.SECONDS)).isTrue();
+        assertThat(scenario.world.runUntil(() -> !replays.getAsBoolean(), 60 * World.SECONDS))
+                .isTrue();
+        assertThat(scenario.world.runUntil(() -> scenario.statusOf(replica).appliedIndex() >= index, World.SECONDS))
+                .isTrue();
     }
 
     private boolean wasElected(SimReplica replica) {
