@@ -13,6 +13,7 @@ import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Worker;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Eras;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
@@ -66,6 +67,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     private final long token;
     private String logon = "";
     private long logonArrivedNs;
+    private int generation;
     private @Nullable FixSession conversation;
     /** The logon is answered after this report, the last that an earlier gateway can have sent ahead. */
     private long replayThrough;
@@ -133,6 +135,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     /** A drop copy is a session that nothing keeps, and that starts where its logon says. */
     @Override
     public void onLoggedOn(TraderMessage.LoggedOn loggedOn, ReportCursor asked) {
+        generation = Generations.of(loggedOn.lastReport());
         if (!isDropCopy()) {
             load(loggedOn);
         } else if (!asks(ResetSeqNumFlag.FIELD)) {
@@ -182,6 +185,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         return new Arrival(
                 session().account(),
                 session().keySerial(),
+                generation,
                 asks(ResetSeqNumFlag.FIELD),
                 asks(CANCEL_ON_DISCONNECT),
                 loggedOn,
@@ -217,6 +221,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
             loaded.setDeadlines(sinceNs -> session().deadlineAfter(sinceNs, deadlineMs));
         }
         loaded.takeTermsWhile(session()::takesTerms);
+        loaded.retellStatesBy(notices::tellAll);
         conversation = loaded;
         replayThrough = Math.min(loggedOn.lastReport(), loaded.store.lastReportAhead());
         if (isDropCopy() && Engine.field(logon, LAST_REPORT).isEmpty() && loggedOn.lastReport() != 0) {

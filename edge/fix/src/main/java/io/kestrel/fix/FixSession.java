@@ -7,7 +7,6 @@ import io.kestrel.gateway.session.MarketChange;
 import io.kestrel.gateway.session.Point;
 import io.kestrel.gateway.session.listing.Listings;
 import io.kestrel.protocol.Eras;
-import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
@@ -73,6 +72,12 @@ final class FixSession extends ApplicationAdapter {
     private final Map<Long, OmsReply.Order> snapshot = new TreeMap<>();
     private @Nullable Engine engine;
     private LongUnaryOperator deadlineSince = sinceNs -> 0;
+    private Runnable tellStates = () -> {};
+    /** The indexes of the first and last market notices that the trader's view of the states depends on. */
+    private long firstNoticeIndex = Long.MAX_VALUE;
+
+    private long lastNoticeIndex;
+    private boolean owesStates;
     private long probedIndex;
     private long probedNs;
     private int credit;
@@ -98,7 +103,7 @@ final class FixSession extends ApplicationAdapter {
             tickets.doubt();
         }
         this.memos = new Memos(sessionNotes, room, store, tickets);
-        Replies replies = new Replies(arrival.account(), Generations.of(loggedOn.lastReport()), listings, store);
+        Replies replies = new Replies(arrival.account(), arrival.generation(), listings, store);
         this.executions = new ExecutionReports(tickets, replies);
         this.dropCopy = sessionNotes.isDropCopy() ? new DropCopy(executions, secret) : null;
         this.stranded = new Stranded(tickets, executions);
@@ -123,8 +128,17 @@ final class FixSession extends ApplicationAdapter {
         entry.takeTermsWhile(upgraded);
     }
 
+    /** Notices are not stored, so a resend fills their places, and the trader's engine then drops those that it had queued. */
+    void retellStatesBy(Runnable teller) {
+        tellStates = teller;
+    }
+
     void onMarket(MarketChange change) {
-        chores.add(() -> send(executions.replies().status(change)));
+        chores.add(() -> {
+            send(executions.replies().status(change));
+            lastNoticeIndex = store.lastIndex();
+            firstNoticeIndex = Math.min(firstNoticeIndex, lastNoticeIndex);
+        });
     }
 
     Engine engine() {
@@ -383,6 +397,14 @@ final class FixSession extends ApplicationAdapter {
 
     private void resend(int first, int last) {
         outbox.send(new Resend(store, engine(), first, last));
+        if (!owesStates && store.indexOf(first) <= lastNoticeIndex && store.indexOf(last) >= firstNoticeIndex) {
+            owesStates = true;
+            chores.add(() -> {
+                owesStates = false;
+                firstNoticeIndex = Long.MAX_VALUE;
+                tellStates.run();
+            });
+        }
     }
 
     private boolean hasChores() {

@@ -17,6 +17,8 @@ final class MarketNotices {
     private final List<MarketChange> held = new ArrayList<>();
 
     private boolean reading;
+    /** Whether all must be told again once this reading ends. */
+    private boolean again;
     /** Whether an instrument was shown with the venue's state, whose end brings no notice about that instrument. */
     private boolean overruled;
 
@@ -26,6 +28,10 @@ final class MarketNotices {
     }
 
     void tellAll() {
+        again = reading;
+        if (reading) {
+            return;
+        }
         reading = true;
         overruled = false;
         group.call(new OmsCall.GetVenue(), reply -> {
@@ -62,6 +68,9 @@ final class MarketNotices {
                 List<MarketChange> changes = List.copyOf(held);
                 held.clear();
                 changes.forEach(this::onChange);
+                if (again) {
+                    tellAll();
+                }
             }
         });
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.gateway.session.listing.FixedListings;
 import io.kestrel.protocol.Eras;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
@@ -59,7 +60,7 @@ final class Firm implements AutoCloseable {
                 keeper.room,
                 1,
                 FixedListings.of(new Instrument(1, "I1", "1", "1", 1)),
-                new Arrival(1, keySerial, resets, fields.contains("8013=Y"), loggedOn, lastRequest));
+                new Arrival(1, keySerial, Generations.of(lastReport), resets, fields.contains("8013=Y"), loggedOn, lastRequest));
         lastRequest = loggedOn.lastRequest();
         othersRequests = 0;
         opened.start(new Engine(logon, 1, SessionClock.ofSystem(), opened.store, opened, opened.outbox), nowNs);

@@ -76,6 +76,20 @@ class FixSessionTest {
         assertThat(firm.conversation().outstandingBytes()).isLessThan(outstanding.get(outstanding.size() - 1));
     }
 
+    @ParameterizedTest
+    @CsvSource({"7=1 16=0, 1", "7=2 16=2, 1", "7=1 16=1, 0"})
+    void theStatesFollowAGapFillThatPassesOverANotice(String range, int notices) throws Exception {
+        Runnable tell = () -> firm.conversation().onMarket(new MarketChange(1, TradingState.HALTED, Phase.CONTINUOUS, 1));
+        firm.logOn(RESET).conversation().retellStatesBy(tell);
+        tell.run();
+        assertAre(firm.read("f"), "34=2");
+
+        var answer = firm.send("2", range).read("4f");
+
+        assertThat(answer.get(0)).containsEntry(35, "4");
+        assertThat(answer).filteredOn(message -> "f".equals(message.get(35))).hasSize(notices);
+    }
+
     @Test
     void aLogoutIsAnsweredOnlyOnceItsRequestsAreApplied() throws Exception {
         firm.logOn(RESET).send("q", "11=all 530=7").send("5", "");

@@ -44,6 +44,18 @@ class MarketNoticesTest {
         assertThat(questions).isEmpty();
     }
 
+    @Test
+    void statesThatAreAskedForDuringAReadingAreToldAfterIt() {
+        notices.tellAll();
+        notices.tellAll();
+        assertThat(questions).hasSize(1);
+        answerWithAnOpenInstrument(OPEN);
+        answerWithAnOpenInstrument(HALTED);
+
+        assertThat(told).containsExactly("0 OPEN", "1 OPEN", "0 HALTED", "1 HALTED");
+        assertThat(questions).isEmpty();
+    }
+
     private void answerWithAnOpenInstrument(TradingState venue) {
         questions
                 .remove()

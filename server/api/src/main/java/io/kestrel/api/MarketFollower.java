@@ -74,26 +74,35 @@ final class MarketFollower {
     }
 
     private void bust(RecordSource record, int omsGroups, Trade trade) {
-        history.bust(trade, (candle, visitor) -> {
+        List<KestrelException> doubts = new ArrayList<>();
+        Runnable onShortfall = () -> {
+            if (!doubts.isEmpty()) {
+                throw doubts.get(0);
+            }
+        };
+        history.bust(trade, onShortfall, (candle, visitor) -> {
             for (int group = 1; group <= omsGroups; group++) {
                 long addedId = history.cursor(group).id();
-                new TradeSearch(wholeThrough(record, addedId), group, trade.matchingGroup)
+                new TradeSearch(through(record, addedId, doubts::add), group, trade.matchingGroup)
                         .forEach(candle.firstId(), candle.lastId(), addedId, visitor);
             }
         });
     }
 
-    /** A stream that ends at an ID, and fails where it would leave out anything before that. */
-    private static RecordSource wholeThrough(RecordSource record, long lastId) {
+    /** A stream that ends at an ID, and tells {@code doubts} of each gap before that which some ledger may yet fill. */
+    private static RecordSource through(RecordSource record, long lastId, Consumer<KestrelException> doubts) {
         return (stream, afterId) -> {
             if (afterId >= lastId) {
                 return new Piece.End(lastId, "");
             }
             Piece piece = record.read(stream, afterId);
-            if (piece instanceof Piece.Held || isGone(piece)) {
-                return piece;
+            if (piece instanceof Piece.End) {
+                throw unsupplied(stream, afterId, piece);
             }
-            throw unsupplied(stream, afterId, piece);
+            if (piece instanceof Piece.Missing && !isGone(piece)) {
+                doubts.accept(unsupplied(stream, afterId, piece));
+            }
+            return piece;
         };
     }
 

@@ -174,17 +174,25 @@ final class MarketHistory implements AutoCloseable {
      * may have to take its place among the latest. {@code reread} must
      * visit the trades of its matching group that have been added, from a candle's first through its last.
      */
-    void bust(Trade trade, BiConsumer<Candle, Consumer<Trade>> reread) {
+    void bust(Trade trade, Runnable onShortfall, BiConsumer<Candle, Consumer<Trade>> reread) {
         Set<TradeId> busted = inTransaction(this::readBusts);
-        busted.add(trade.id());
+        boolean isNew = busted.add(trade.id());
         Slot minute = minuteOf(trade);
         Map<Slot, Candle> rest = new HashMap<>();
         var newest = new TreeMap<Long, Trade>();
         Map<Long, Candle> doubted = inTransaction(() -> read(minute, minute.startMs + 1));
         Map<Long, Candle> refills = inTransaction(() -> minutesToRefillFrom(minute.listing, trade.id()));
         doubted.putAll(refills);
+        Map<Long, Long> found = new HashMap<>();
         doubted.forEach((startMs, old) -> reread.accept(old, other -> {
-            if (minuteOf(other).equals(new Slot(minute.listing, MINUTE_MS, startMs)) && !busted.contains(other.id())) {
+            if (!minuteOf(other).equals(new Slot(minute.listing, MINUTE_MS, startMs))) {
+                return;
+            }
+            boolean stands = !busted.contains(other.id());
+            if (stands || (isNew && other.id().equals(trade.id()))) {
+                found.merge(startMs, 1L, Long::sum);
+            }
+            if (stands) {
                 if (startMs == minute.startMs) {
                     rest.merge(minute, Candle.of(other), Candle::and);
                 }
@@ -196,6 +204,12 @@ final class MarketHistory implements AutoCloseable {
                 }
             }
         }));
+        // A candle's count proves that its minute was read whole, whatever gaps the search has passed.
+        doubted.forEach((startMs, old) -> {
+            if (found.getOrDefault(startMs, 0L) < old.count()) {
+                onShortfall.run();
+            }
+        });
         inTransaction(() -> {
             replace(minute, rest.values());
             for (int at = STORED_MS.size() - 2; at >= 0; at--) {

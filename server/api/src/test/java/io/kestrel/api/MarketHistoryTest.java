@@ -208,6 +208,32 @@ class MarketHistoryTest {
         }
     }
 
+    /** A silent ledger may have the first trades of one group. */
+    @ParameterizedTest
+    @CsvSource({"850, false", "3000, true"})
+    void aBustWaitsOnlyForAGapThatHidesTradesOfItsMinutes(int missing, boolean waits) throws Exception {
+        trade(1);
+        List<Block> first = streams.get(0);
+        Gap gap = new Gap(Position.START, first.get(Math.min(missing, first.size()) - 1).last(), Gap.Cause.RESTORE);
+        RecordSource partial = (stream, afterId) -> stream.equals("trades-1") && afterId < gap.to().id()
+                ? new Piece.Missing(gap, "ledger-3 is silent")
+                : record(TRADES).read(stream, afterId);
+        try (var history = new MarketHistory(folder)) {
+            step(new MarketFollower(history), record(TRADES), 2);
+            List.copyOf(all.subList(TRADES - 10, TRADES)).forEach(this::bust);
+            var follower = new MarketFollower(history);
+
+            step(follower, partial, 2);
+            if (waits) {
+                assertThat(follower.trouble()).contains("ledger-3 is silent");
+                step(follower, record(TRADES), 2);
+            }
+
+            assertThat(follower.trouble()).isEmpty();
+            assertHasAll(history);
+        }
+    }
+
     private void bust(Trade trade) {
         all.remove(trade);
         var reversal = new Change.Reversal(Bust.of(trade, 1, 1), true, Change.Part.PAYMENT);

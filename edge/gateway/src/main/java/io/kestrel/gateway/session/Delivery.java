@@ -32,6 +32,8 @@ final class Delivery {
 
     /** Where the reports that are still kept begin, as of the latest snapshot. */
     private Point beforeKept = Point.START;
+    /** The last report that the snapshot after the latest loss includes. */
+    private long snapshotReport;
 
     Delivery(Sessions sessions, OmsGroup group, Session session, TraderPort port, Point logon) {
         this.sessions = sessions;
@@ -127,8 +129,14 @@ final class Delivery {
     private void onNotFoundThrough(long report, long streamId) {
         if (cursorClaimed && cursorId > group.catchUp.trimmedId()) {
             resumeAfter(sentReport, 0);
+            return;
+        }
+        // The oldest reports are trimmed while a snapshot is read. That only widens the gap that it stands for.
+        boolean sameGap = sentReport == beforeKept.lastReport() && report <= snapshotReport;
+        beforeKept = new Point(0, report, streamId);
+        if (sameGap) {
+            resumeAfter(report, streamId);
         } else {
-            beforeKept = new Point(0, report, streamId);
             session.guard(this::sendSnapshot);
         }
     }
@@ -147,6 +155,7 @@ final class Delivery {
      */
     Point resumptionAfter(Point snapshot) {
         if (port.replaysAllThatIsKept()) {
+            snapshotReport = sentReport < beforeKept.lastReport() ? snapshot.lastReport() : 0;
             return beforeKept;
         }
         Point earlier = port.unfinishedSnapshot();

@@ -87,6 +87,35 @@ class TraderPortTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"false, 1", "true, 2"})
+    void aDropCopyGetsAnotherSnapshotOnlyForALossThatTheFirstDoesNotInclude(boolean losesLater, int snapshots) {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
+        alice.order(1, false, GTC);
+        trimReports();
+        alice.order(1, true, IOC);
+        floor.await("the order has ended", () -> alice.reports.contains(Report.Kind.CANCELLED));
+        port.replaysAll = true;
+        port.stallsAtSnapshot = true;
+        logOn(Scope.WATCH).sendReportsAfter(ReportCursor.START);
+        floor.await("the snapshot has begun", () -> port.queuedBytes > 0);
+        if (losesLater) {
+            alice.order(1, true, IOC);
+        }
+        trimReports();
+        alice.order(1, true, IOC);
+        floor.world.runFor(200 * World.MILLIS);
+
+        port.stallsAtSnapshot = false;
+        port.queuedBytes = 0;
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(port.messages)
+                .filteredOn(TraderMessage.ReportsLost.class::isInstance)
+                .hasSize(snapshots);
+        assertThat(port.reports).containsExactly(Report.Kind.ACCEPTED, Report.Kind.CANCELLED);
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, 0", "2, 4"})
     void aWatcherGetsNothingFromAfterItsOwnKeysRevocation(int revokedSerial, int reports) {
         Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
@@ -208,6 +237,7 @@ class TraderPortTest {
         long outstandingBytes;
         boolean messagesWait;
         boolean replaysAll;
+        boolean stallsAtSnapshot;
         String failsAt = "";
 
         void failAt(String work) {
@@ -231,6 +261,9 @@ class TraderPortTest {
         @Override
         public void send(TraderMessage message) {
             messages.add(message);
+            if (stallsAtSnapshot && message instanceof TraderMessage.Snapshot) {
+                queuedBytes = Integer.MAX_VALUE;
+            }
         }
 
         @Override
