@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.protocol.BookChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +86,18 @@ class TradesViewTest {
 
         assertThat(after(1_000)).isInstanceOf(SubscriberPage.Gap.class);
         assertThat(after(1_001)).isInstanceOf(SubscriberPage.Part.class);
+    }
+
+    @Test
+    void anIdFromTheSymbolsFormerGroupIsAGap() {
+        Listed old = Books.LISTED;
+        var moved = new Listed(1, "A/B", "A/B", old.priceStep(), old.quantityStep(), 1, 2, false, true);
+        var relisted = new TradesView(moved, tape, () -> OptionalLong.of(0), frame -> {});
+        tradeThrough(1_010);
+
+        assertThat(relisted.page(new PageStart.AfterTrade(1_004, 0), 0)).isInstanceOf(SubscriberPage.Gap.class);
+        assertThat(Wire.text(Wire.message(relisted.page(new PageStart.AfterTrade(1_010, 2L << 32), 0))))
+                .isEqualTo("{'type':'trades','symbol':'A/B','through':1010,'era':8589934592,'trades':[]}");
     }
 
     private @Nullable SubscriberPage after(long id) {

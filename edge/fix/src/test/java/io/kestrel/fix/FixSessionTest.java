@@ -12,6 +12,7 @@ import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.testkit.KnownBug;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -177,6 +178,24 @@ class FixSessionTest {
         firm.nextSequence = Integer.parseInt(asked.get(0).getOrDefault(7, ""));
         assertAre(firm.buy("11=a").send("0", "").read("8B"), "11=a 150=8", "35=B");
         assertThat(firm.submitted).isEmpty();
+    }
+
+    /** A drop copy is such a session. */
+    @Test
+    void aSessionWithoutTheTicketGivesARestoredOrderTheSameOrderId() throws Exception {
+        firm.logOn(RESET).buy("11=a").read("");
+        firm.answer(ACCEPTED);
+        firm.read("");
+        try (Firm copy = new Firm()) {
+            copy.logOn(RESET).read("");
+            for (Firm each : List.of(firm, copy)) {
+                each.lastReport = Generations.start(2);
+                each.report(reportOf(Report.Kind.CANCELLED, 1, 0));
+            }
+            assertAre(firm.read("8"), "37=1-1");
+            var copied = copy.read("8").get(0);
+            KnownBug.expectFailure("readers-4", "2-1-1", () -> assertThat(copied.get(37)).isEqualTo("1-1"));
+        }
     }
 
     @Test

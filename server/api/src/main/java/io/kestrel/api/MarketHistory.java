@@ -173,6 +173,8 @@ final class MarketHistory implements AutoCloseable {
      * Takes a trade out, and may be repeated. A high or a low cannot be subtracted, so its minute is added up again, and an older trade
      * may have to take its place among the latest. {@code reread} must
      * visit the trades of its matching group that have been added, from a candle's first through its last.
+     *
+     * @param onShortfall runs if that gave fewer trades than the candle counts, and may throw before anything has changed
      */
     void bust(Trade trade, Runnable onShortfall, BiConsumer<Candle, Consumer<Trade>> reread) {
         Set<TradeId> busted = inTransaction(this::readBusts);

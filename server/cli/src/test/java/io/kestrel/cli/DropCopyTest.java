@@ -89,6 +89,31 @@ class DropCopyTest {
         }
     }
 
+    @Test
+    @Timeout(300)
+    void afterARestoreAStatusHasTheOrderIdOfTheOrdersReports(@TempDir Path folder) throws Exception {
+        try (var test = new TestCluster(folder.resolve("cluster"))) {
+            test.up("--replicas 1");
+            test.ok("backup --to " + folder.resolve("backup"));
+            test.ok("down");
+            test.ok("restore --accept-data-loss --from " + folder.resolve("backup"));
+            test.ok("up");
+            test.ok("resume");
+            test.ok("deposit --account 1 --asset 0 --amount 100000 --id cash");
+            try (Cluster cluster = test.open();
+                    var trader = OpenVenueTest.logOn(cluster, cluster.tradeKey(1), "")) {
+                trader.send("{'type':'new','request':1,'side':'buy','symbol':'I1','price':'100','quantity':'1'}")
+                        .expect("{'type':'accepted'}");
+                try (var copy = dropCopy(cluster, "LogonTag2=8015=0")) {
+                    copy.awaitLogon().expect("35=B");
+                    copy.expect("150=I 37=2-1-1");
+                    trader.send("{'type':'cancel','request':2,'symbol':'I1','target':1}");
+                    copy.expect("150=4 37=2-1-1");
+                }
+            }
+        }
+    }
+
     private static void refuseOrders(JsonTrader trader, StockInitiator copy) throws Exception {
         for (int report = 2; report <= 5; report++) {
             trader.expect("{'report':" + report + "}");

@@ -9,7 +9,7 @@ public final class FixedListings {
     @SuppressWarnings("NullAway")
     public static Listings of(Instrument instrument) {
         Listings listings = new Listings(null);
-        listings.add(instrument, instrument.symbol(), false);
+        listings.add(Listed.of(instrument));
         return listings;
     }
 }

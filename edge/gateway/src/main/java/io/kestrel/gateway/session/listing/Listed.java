@@ -12,6 +12,7 @@ import java.math.RoundingMode;
  *
  * @param symbol what a request calls it today
  * @param tradedAs the symbol that it was listed with, which its reports keep after another instrument has taken that
+ * @param changedGroup whether an instrument of another matching group had its symbol before it
  */
 public record Listed(
         int id,
@@ -21,15 +22,16 @@ public record Listed(
         Step quantityStep,
         int base,
         int matchingGroup,
-        boolean retired) {
+        boolean retired,
+        boolean changedGroup) {
     /** Stands for a symbol that is not listed. Order management refuses its ID. */
-    public static final Listed UNKNOWN = new Listed(0, "?", "?", Step.ONE, Step.ONE, 0, 0, false);
+    public static final Listed UNKNOWN = new Listed(0, "?", "?", Step.ONE, Step.ONE, 0, 0, false, false);
 
     public static Listed of(Instrument one) {
-        return of(one, one.symbol(), false);
+        return of(one, one.symbol(), false, false);
     }
 
-    static Listed of(Instrument one, String tradedAs, boolean retired) {
+    static Listed of(Instrument one, String tradedAs, boolean retired, boolean changedGroup) {
         return new Listed(
                 one.id(),
                 one.symbol(),
@@ -38,7 +40,8 @@ public record Listed(
                 new Step(new BigDecimal(one.lot())),
                 one.base(),
                 one.matchingGroup(),
-                retired);
+                retired,
+                changedGroup);
     }
 
     public BigDecimal tick() {

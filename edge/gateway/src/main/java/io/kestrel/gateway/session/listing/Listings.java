@@ -10,6 +10,7 @@ import io.kestrel.protocol.Report;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -177,20 +178,25 @@ public final class Listings {
             page.moves().forEach(move -> heirs.put(move.from(), move.to()));
             page.listings().forEach(listing -> listings.put(listing.instrument().id(), listing));
         }
+        Set<Integer> changedGroup = new HashSet<>();
+        Map<Integer, String> tradedAs = new HashMap<>();
         listings.forEach((id, listing) -> {
-            int holder = id;
-            while (heirs.containsKey(holder)) {
-                holder = heirs.get(holder);
+            Instrument holder = listing.instrument();
+            while (heirs.containsKey(holder.id())) {
+                holder = requireNonNull(listings.get(heirs.get(holder.id()))).instrument();
+                if (holder.matchingGroup() != listing.instrument().matchingGroup()) {
+                    changedGroup.add(holder.id());
+                }
             }
-            String tradedAs = requireNonNull(listings.get(holder)).instrument().symbol();
-            add(listing.instrument(), tradedAs, listing.terms().retired());
+            tradedAs.put(id, holder.symbol());
         });
+        listings.forEach((id, listing) -> add(Listed.of(
+                listing.instrument(), requireNonNull(tradedAs.get(id)), listing.terms().retired(), changedGroup.contains(id))));
     }
 
-    void add(Instrument instrument, String tradedAs, boolean retired) {
-        Listed listed = Listed.of(instrument, tradedAs, retired);
-        bySymbol.put(instrument.symbol(), listed);
-        byId.put(instrument.id(), listed);
+    void add(Listed listed) {
+        bySymbol.put(listed.symbol(), listed);
+        byId.put(listed.id(), listed);
     }
 
     private void finish(Set<Runnable> round) {

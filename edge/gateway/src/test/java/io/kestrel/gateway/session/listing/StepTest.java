@@ -32,7 +32,7 @@ class StepTest {
     void itAgreesWithDecimalsOfAnyLength(String text) {
         BigDecimal size = new BigDecimal(text);
         Step step = new Step(size);
-        Listed listed = new Listed(1, "I1", "I1", step, step, 1, 1, false);
+        Listed listed = new Listed(1, "I1", "I1", step, step, 1, 1, false, false);
         SplittableRandom random = new SplittableRandom(1);
         for (int round = 0; round < 5_000; round++) {
             long count = random.nextLong() >> random.nextInt(64);

@@ -1,0 +1,15 @@
+# After `Reports lost`, a drop copy got statuses for ever and no report (readers-1)
+
+**Found by** a model that tested FIX and drop copies. [The fix of fix-2](bug-fix-2-drop-copy-skips-reports.md) caused it.
+
+**How it showed.** An account had 30,000 open orders and 20 reports a second, while others kept the stream trimming. Its drop copy read 3,000 messages a second, and resumed at a trimmed report. It got News and 30,000 statuses again and again, and no report in 60 s.
+
+**Cause.** Reports went on from the stream's oldest edge as it was when the snapshot began. That edge was trimmed while the statuses were read, and the new gap started another snapshot.
+
+**Fix.** If no report has been sent since the News, and the snapshot includes all that is now lost, it is the same gap. Delivery goes on from the first report that is kept now.
+
+**Test.** `TraderPortTest.aDropCopyGetsAnotherSnapshotOnlyForALossThatTheFirstDoesNotInclude`.
+
+**Cost.** None. A reader whose statuses take longer than reports are kept at all loses reports that the snapshot lacks, so it is still told again each time.
+
+**Not chosen.** Passing over every gap below the snapshot would leave an order open whose New was replayed and whose cancel was trimmed. Going on from the second snapshot would skip kept fills, which was fix-2.
