@@ -60,7 +60,14 @@ final class Firm implements AutoCloseable {
                 keeper.room,
                 1,
                 FixedListings.of(new Instrument(1, "I1", "1", "1", 1)),
-                new Arrival(1, keySerial, Generations.of(lastReport), resets, fields.contains("8013=Y"), loggedOn, lastRequest));
+                new Arrival(
+                        1,
+                        keySerial,
+                        Generations.of(lastReport),
+                        resets,
+                        fields.contains("8013=Y"),
+                        loggedOn,
+                        lastRequest));
         lastRequest = loggedOn.lastRequest();
         othersRequests = 0;
         opened.start(new Engine(logon, 1, SessionClock.ofSystem(), opened.store, opened, opened.outbox), nowNs);

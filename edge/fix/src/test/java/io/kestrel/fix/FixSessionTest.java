@@ -80,7 +80,8 @@ class FixSessionTest {
     @ParameterizedTest
     @CsvSource({"7=1 16=0, 1", "7=2 16=2, 1", "7=1 16=1, 0"})
     void theStatesFollowAGapFillThatPassesOverANotice(String range, int notices) throws Exception {
-        Runnable tell = () -> firm.conversation().onMarket(new MarketChange(1, TradingState.HALTED, Phase.CONTINUOUS, 1));
+        Runnable tell =
+                () -> firm.conversation().onMarket(new MarketChange(1, TradingState.HALTED, Phase.CONTINUOUS, 1));
         firm.logOn(RESET).conversation().retellStatesBy(tell);
         tell.run();
         assertAre(firm.read("f"), "34=2");
@@ -194,7 +195,8 @@ class FixSessionTest {
             }
             assertAre(firm.read("8"), "37=1-1");
             var copied = copy.read("8").get(0);
-            KnownBug.expectFailure("readers-4", "2-1-1", () -> assertThat(copied.get(37)).isEqualTo("1-1"));
+            KnownBug.expectFailure(
+                    "readers-4", "2-1-1", () -> assertThat(copied.get(37)).isEqualTo("1-1"));
         }
     }
 

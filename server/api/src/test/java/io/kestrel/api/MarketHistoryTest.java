@@ -214,10 +214,12 @@ class MarketHistoryTest {
     void aBustWaitsOnlyForAGapThatHidesTradesOfItsMinutes(int missing, boolean waits) throws Exception {
         trade(1);
         List<Block> first = streams.get(0);
-        Gap gap = new Gap(Position.START, first.get(Math.min(missing, first.size()) - 1).last(), Gap.Cause.RESTORE);
-        RecordSource partial = (stream, afterId) -> stream.equals("trades-1") && afterId < gap.to().id()
-                ? new Piece.Missing(gap, "ledger-3 is silent")
-                : record(TRADES).read(stream, afterId);
+        Gap gap = new Gap(
+                Position.START, first.get(Math.min(missing, first.size()) - 1).last(), Gap.Cause.RESTORE);
+        RecordSource partial = (stream, afterId) ->
+                stream.equals("trades-1") && afterId < gap.to().id()
+                        ? new Piece.Missing(gap, "ledger-3 is silent")
+                        : record(TRADES).read(stream, afterId);
         try (var history = new MarketHistory(folder)) {
             step(new MarketFollower(history), record(TRADES), 2);
             List.copyOf(all.subList(TRADES - 10, TRADES)).forEach(this::bust);

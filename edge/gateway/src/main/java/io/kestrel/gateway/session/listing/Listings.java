@@ -191,7 +191,10 @@ public final class Listings {
             tradedAs.put(id, holder.symbol());
         });
         listings.forEach((id, listing) -> add(Listed.of(
-                listing.instrument(), requireNonNull(tradedAs.get(id)), listing.terms().retired(), changedGroup.contains(id))));
+                listing.instrument(),
+                requireNonNull(tradedAs.get(id)),
+                listing.terms().retired(),
+                changedGroup.contains(id))));
     }
 
     void add(Listed listed) {

@@ -19,6 +19,7 @@ class ListingsTest {
     /** Of the instruments from 1 on. */
     private final List<String> symbols = new ArrayList<>();
 
+    private int inSecondGroup;
     private final List<Integer> retired = new ArrayList<>();
     private final List<SymbolMove> moves = new ArrayList<>();
     private final List<Asset> definitions = new ArrayList<>(List.of(new Asset(1, "", "1")));
@@ -56,8 +57,20 @@ class ListingsTest {
         assertThat(listings.asset(1).symbol()).isEqualTo("BTC");
     }
 
+    @Test
+    void everyLaterHolderOfASymbolKnowsThatItHasChangedGroup() {
+        symbols.addAll(List.of("RETIRED.1", "RETIRED.2", "RETIRED.3", "RETIRED.4", "A"));
+        moves.addAll(List.of(new SymbolMove(1, 2), new SymbolMove(2, 3), new SymbolMove(3, 4), new SymbolMove(4, 5)));
+        inSecondGroup = 3;
+        listings.refresh(() -> {});
+
+        assertThat(listings.after(0).filter(Listed::changedGroup))
+                .map(Listed::id)
+                .containsExactly(3, 4, 5);
+    }
+
     private OmsReply pageOf(int id) {
-        var instrument = new Instrument(id, symbols.get(id - 1), "1", "1", 1);
+        var instrument = new Instrument(id, symbols.get(id - 1), "1", "1", id == inSecondGroup ? 2 : 1);
         return new OmsReply.Instruments(
                 List.of(new OmsReply.Listing(
                         instrument,
