@@ -75,7 +75,7 @@ public final class PastBook {
         }
         int last = end < 0 ? all.size() : end;
         requireWhole(chain, first, last);
-        requireNothingLost(chain, first, lostNothing);
+        requireNothingLost(chain, first, last, lostNothing);
         var filter = new Question.Filter(0, instrument.id());
         for (int at = first; at < all.size() && at <= last && !isRestoredSince(start, all.get(at)); at++) {
             Stretch stretch = all.get(at);
@@ -110,8 +110,8 @@ public final class PastBook {
         }
     }
 
-    /** What a life did after its last recorded row may have been lost with it. */
-    private void requireNothingLost(Chain chain, int first, IntPredicate lostNothing) {
+    /** What a life did after its last recorded row may have been lost with it, and so may earlier results that had yet to come. */
+    private void requireNothingLost(Chain chain, int first, int lastNeeded, IntPredicate lostNothing) {
         List<Stretch> all = chain.stretches;
         int next = first;
         while (next < all.size() && all.get(next).life() == all.get(first).life()) {
@@ -122,11 +122,12 @@ public final class PastBook {
         }
         long recordedMs =
                 chain.lastDated(next - 1).map(last -> last.part().lastMs()).orElse(0L);
-        if (timeMs >= recordedMs
+        if ((timeMs >= recordedMs || lastNeeded >= next)
                 && !(isRestoredSince(all.get(first).start(), all.get(next))
                         && lostNothing.test(Generations.of(all.get(next).start().id())))) {
-            throw new NotRecordedException("a restore or forced admission may have lost what came after "
-                    + Instant.ofEpochMilli(recordedMs) + ", before any ledger had recorded it");
+            throw new NotRecordedException(
+                    "a restore or forced admission may have lost what came after " + Instant.ofEpochMilli(recordedMs)
+                            + ", or was still to come from matching, before any ledger had recorded it");
         }
     }
 

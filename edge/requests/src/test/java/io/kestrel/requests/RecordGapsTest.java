@@ -170,6 +170,21 @@ final class RecordGapsTest {
     }
 
     @Test
+    void noBookIsGivenForATimeWhoseResultsARestoreHasLost() throws IOException {
+        rest(3);
+        venue.held.add("results-1");
+        rest(1);
+        long outageMs = venue.timeMs;
+        venue.timeMs += 100;
+        rest(1);
+        TestCopy copy = copy("a").catchUp();
+        venue.lose(() -> venue.timeMs += 100, true);
+        rest(1);
+        copy.catchUp();
+        assertThatThrownBy(() -> bids(copy, outageMs, false)).hasMessageContaining("still to come from matching");
+    }
+
+    @Test
     void theRetentionKeepsTheCensusThatLaterBooksNeed() throws IOException {
         rest(600);
         for (int hour = 0; hour < 60; hour++) {
