@@ -4,8 +4,7 @@ Listed by a model that read the journal. `switchover` stopped the old ledgers fi
 
 **Cause.** The ledgers stopped early so that nothing could be trimmed between the keeper's end and the new ledger's start. But that needs them stopped only before the keeper stops.
 
-**Fix.** They now run while the groups move. Then they stop, the keeper catches up with that moment, and it stops. The keeper can also mend its ledger from them meanwhile.
+**Open.** "Keep the old ledgers running while a switchover moves the groups" (dc96a12f) stopped them only just before the keeper. It was reverted, because a keeper that failed meanwhile
+[lost trades](bug-moves-2-switchover-loses-missed-trades.md), which is worse. Its test went with it.
 
-**Test.** `InterruptedMovesTest.aSwitchoverUnderLoadIsFinishedAfterAKillAtEachStep` waits for trims in the middle of the move.
-
-**Left.** After the first move, the trim waits until the site's other ledgers have copied the record. An old ledger that dies in a move cannot be started again, and the trim waits if a majority has.
+**To try.** Stop the old ledgers only once the new site's ledger is proved to hold all that they have released.

@@ -1,6 +1,6 @@
 # moves-2: a switchover loses the trades that the keeper missed, or never finishes
 
-Found by a model that tested the standby site and the record of requests. Open: no fix has been tried.
+Found by a model that tested the standby site and the record of requests. The [fix that caused it](bug-1.19-switchover-held-the-trim.md) has been reverted.
 
 **To stage it.** Run `up --standby --replicas 1`, with `snapshot_every_bytes` of 1 MiB and `log_segment_bytes` of 2 MiB. Start `switchover --to standby`. Once `gateway-1` has stopped, kill the command and `keeper-standby`. Then do one of these, wait 8 s, and run `switchover` again:
 

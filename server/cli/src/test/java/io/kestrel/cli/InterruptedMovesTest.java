@@ -2,10 +2,7 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
-import io.kestrel.operations.ClusterStatus;
-import io.kestrel.protocol.OmsCall;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,13 +58,15 @@ class InterruptedMovesTest {
         try (TestCluster local = new TestCluster(dir).up("--standby")) {
             String move = "switchover --to standby";
             try (OpenEndedLoad load = new OpenEndedLoad(local, 1_000)) {
+                killWhen(local, move, () -> !local.process("ledger-1").isRunning());
                 killWhen(local, move, () -> fileOf(local).contains("switchover to standby"));
                 killWhen(local, move, local.process("oms-1-standby-b")::isRunning);
-                killWhen(local, move, () -> hasPrinted("-standby-a is ready"));
-                killWhen(local, move, () -> hasPrinted("leads "));
-                awaitTrims(local);
-                killWhen(local, move, () -> hasPrinted("-standby-c is ready"));
-                killWhen(local, move, () -> !local.process("ledger-1").isRunning());
+                for (String step : List.of("-standby-a is ready", "leads ", "-standby-c is ready")) {
+                    killWhen(
+                            local,
+                            move,
+                            () -> Files.readString(dir.resolve("command.txt")).contains(step));
+                }
                 killWhen(local, move, () -> !local.process("keeper-standby").isRunning());
                 killWhen(local, move, local.process("ledger-standby-1")::isRunning);
                 killWhen(local, move, () -> !local.process("oms-1-a").isRunning());
@@ -77,33 +76,6 @@ class InterruptedMovesTest {
             }
             SitesTest.assertWholeRecord(local);
         }
-    }
-
-    /** Otherwise a long move would fill the streams' budgets. */
-    private static void awaitTrims(TestCluster local) throws IOException {
-        try (Cluster cluster = local.open();
-                Cluster both = cluster.spanningSites()) {
-            both.connections()
-                    .group(both.config().members("oms-1"))
-                    .call(false, OmsCall.CODEC.encode(new OmsCall.SealRequests()), TestCluster.PATIENCE);
-            long tradeId = both.status(TestCluster.PATIENCE).stream("trades-1")
-                    .orElseThrow()
-                    .lastId();
-            assertThat(Await.until(TestCluster.PATIENCE, () -> {
-                        ClusterStatus status = both.status();
-                        return status.stream("trades-1")
-                                        .filter(trades -> trades.trimmedId() >= tradeId)
-                                        .isPresent()
-                                && status.stream("requests-1")
-                                        .filter(requests -> requests.trimmedId() > 0)
-                                        .isPresent();
-                    }))
-                    .isTrue();
-        }
-    }
-
-    private boolean hasPrinted(String step) throws IOException {
-        return Files.readString(dir.resolve("command.txt")).contains(step);
     }
 
     /** The command may also end first, but only with success. */

@@ -7,6 +7,7 @@ import io.kestrel.client.Waiting;
 import io.kestrel.config.ClusterEdits;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Sites;
+import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.DurableFiles;
@@ -63,7 +64,7 @@ public final class Switchover {
         new SiteSteps(cluster).requireHostOf(sites.keeperAt(site));
         Sites.Move move = new Sites.Move(false, site);
         if (site.equals(sites.standby())) {
-            requireReady();
+            closeTheRecord();
             DurableFiles.edit(cluster.file(), ClusterEdits.withMove(Files.readString(cluster.file()), move));
         } else if (!sites.lastMove().equals(Optional.of(move))) {
             throw new IllegalArgumentException(site + " is the site that serves");
@@ -73,7 +74,8 @@ public final class Switchover {
         }
     }
 
-    private void requireReady() throws IOException {
+    /** Once the ledgers have stopped, nothing is trimmed that the standby's ledger lacks. */
+    private void closeTheRecord() throws IOException {
         new SiteSteps(cluster).requireMoveFinished();
         if (!Await.until(Duration.ofSeconds(10), () -> StandbyStatus.of(cluster).isCurrent())
                 || !StandbyStatus.of(cluster).alarms().isEmpty()) {
@@ -87,33 +89,23 @@ public final class Switchover {
         }
         // One that was started before the move would join with a folder that its next start sets aside.
         new SiteSteps(cluster).requireStoppedElsewhere(sites.waiting(), saidStopped);
-    }
-
-    /**
-     * The old ledgers have let the streams be trimmed while the groups moved. Once they have stopped and the keeper has caught up with that
-     * moment, nothing is trimmed that this site's ledger lacks.
-     */
-    private void closeTheRecord(KeeperFolder keeper) throws IOException {
-        stop(sites.waiting().stream()
-                .filter(node -> node.group().equals(NodeConfig.LEDGER))
-                .toList());
-        for (int group = 1; keeper.hasCopy() && group <= cluster.config().groups("oms"); group++) {
+        stop(Ledgers.all(cluster.config()));
+        for (int group = 1; group <= cluster.config().groups("oms"); group++) {
             NodeStatus leader = requireNonNull(
                     new Maintenance(cluster, progress).leaderOf("oms-" + group).replica());
             for (String stream : List.of(Streams.trades(group), Streams.changes(group), Streams.requests(group))) {
                 long lastId = Positions.of(leader).output(stream).last().id();
-                if (!Await.until(PATIENCE, () -> recordedId(keeper, stream) >= lastId)) {
-                    throw new KestrelException(keeper.keeper().name() + "'s ledger does not yet reach ID " + lastId
-                            + " of " + stream + "; run this again");
+                if (!Await.until(PATIENCE, () -> recordedId(stream) >= lastId)) {
+                    throw new KestrelException("the standby's ledger does not reach ID " + lastId + " of " + stream
+                            + ". Only the ledgers were stopped; start them, or run this again");
                 }
             }
         }
     }
 
-    private long recordedId(KeeperFolder keeper, String stream) throws IOException {
-        NodeStatus said =
-                new SiteSteps(cluster).ask(List.of(keeper.keeper())).get(0).replica();
-        return said == null ? -1 : Positions.of(said).received(stream).id();
+    private long recordedId(String stream) throws IOException {
+        NodeStatus keeper = StandbyStatus.of(cluster).keeper().replica();
+        return keeper == null ? -1 : Positions.of(keeper).received(stream).id();
     }
 
     /** The file already names the new site. */
@@ -130,7 +122,6 @@ public final class Switchover {
             }
         }
         moveGroups();
-        closeTheRecord(keeper);
         stop(List.of(keeper.keeper()));
         // The lock keeps out a supervisor that would start the keeper again.
         try (FileDisk locked = FileDisk.lock(keeper.keeper().dataDir())) {
