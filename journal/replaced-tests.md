@@ -342,3 +342,10 @@ A model that wrote none of them read the changes from c37f73cc to 5a035763. It r
 | `LeftBehindTest`, `OldReleaseRefusedTest`, `HandshakeTest`, `DailyStatementTest`, `ClientOrderIdsTest`, `UpgradeGateTest`, `FinalAudit`, `StreamRecord`, `Wiretap` | Stricter |
 | `UpgradedVenueTest` | Stricter, though `up` no longer starts the whole upgraded venue there |
 | `BusSharesTest`, `ReportSorterTest`, `OmsBenchmark`, `Simulation`, `aFrozenFollowerIsLeft...` | They only follow a new API |
+
+## Not yet checked by a second model
+
+- `TextFuzzTest` now retries an overtaken logon once, and only after one that was closed, as the verdict above asks.
+- `ReplayTest.theElectionWaitsFor...` has two bounds of 1 s, where that verdict proposed one.
+- `LostSettingsTest` marks the unaided return of a lost setting as expected to fail, and makes its other checks after the copy that `setup` makes.
+- `InterruptedMovesTest` is as it was before the fix for 1.19, which was reverted.
