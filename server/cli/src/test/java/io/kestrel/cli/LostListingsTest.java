@@ -41,12 +41,12 @@ class LostListingsTest {
             local.ok("change-tick --instrument 1 --tick 10");
             local.ok("add-instrument --instrument 6 --symbol NEW --base 1 --quote 0");
             trade(local, 5, 5_000, 3);
-            offer(local, 5);
+            offer(local, 5, TimeInForce.GTC);
             trade(local, 6, 11, 2);
             String then = " --at " + Instant.now().truncatedTo(ChronoUnit.MILLIS);
             assertThat(local.ok("book I1" + then)).containsExactly("side,price,quantity", "sell,60000,9");
-            // After a lossy restore, only a time with a later recorded row has a book.
-            offer(local, 6);
+            // After a lossy restore, only a time with a later recorded result has a book.
+            offer(local, 6, TimeInForce.IOC);
             local.ok("book NEW --at " + Instant.now().truncatedTo(ChronoUnit.MILLIS));
             awaitItems("closed-orders", "orders", 3);
             awaitItems("trades?symbol=NEW", "trades", 1);
@@ -73,10 +73,10 @@ class LostListingsTest {
         }
     }
 
-    private static void offer(TestCluster local, int instrument) throws Exception {
+    private static void offer(TestCluster local, int instrument, TimeInForce tif) throws Exception {
         try (Cluster cluster = local.open();
                 Trader seller = trader(cluster, 1)) {
-            assertThat(seller.sell(instrument, 6_000, 9, TimeInForce.GTC).get().isAccepted())
+            assertThat(seller.sell(instrument, 6_000, 9, tif).get().isAccepted())
                     .isTrue();
         }
     }
