@@ -349,4 +349,4 @@ A model that wrote none of them read the changes from c37f73cc to 5a035763. It r
 - `ReplayTest.theElectionWaitsFor...` has two bounds of 1 s, where that verdict proposed one.
 - `LostSettingsTest` marks the unaided return of a lost setting as expected to fail, and makes its other checks after the copy that `setup` makes.
 - `InterruptedMovesTest` is as it was before the fix for 1.19, which was reverted.
-- `LostListingsTest` has a result recorded after the time of its past book, since the fix for moves-3 refuses that book otherwise. No assertion changed.
+- `LostListingsTest` has a result recorded after the time of its past book, since the fix for moves-3 refuses that book otherwise. It expects a closed order under `I2`, where `RETIRED.2` was links-7.

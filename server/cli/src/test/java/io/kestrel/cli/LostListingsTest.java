@@ -60,7 +60,7 @@ class LostListingsTest {
 
             assertThat(local.ok("book I2" + then)).containsExactly("side,price,quantity");
             JsonNode closed = awaitItems("closed-orders", "orders", 4);
-            assertThat(closed.findValuesAsText("symbol")).containsExactly("RETIRED.2", "I1", "NEW", "I2");
+            assertThat(closed.findValuesAsText("symbol")).containsExactly("I2", "I1", "NEW", "I2");
             assertThat(closed.findValuesAsText("price")).containsExactly("7", "50000", "11", "14");
             while (!get("trades?symbol=I2").findValuesAsText("price").contains("14")) {
                 Thread.sleep(100);
