@@ -101,7 +101,6 @@ class TextFuzzTest {
 
     private final HttpClient client = HttpClient.newHttpClient();
     private int unique;
-    private boolean lastLogonWasClosed;
     private AccessCluster venue;
     private NodeConfig gateway;
 
@@ -239,17 +238,19 @@ class TextFuzzTest {
 
     /** The session must go on to answer a query, or be closed with a cause that lies with the trader. */
     private void exchange(String logon, String message) throws Exception {
-        boolean mayBeOvertaken = lastLogonWasClosed;
+        exchange(logon, message, true);
+    }
+
+    private void exchange(String logon, String message, boolean mayBeOvertaken) throws Exception {
         try (JsonTrader json =
                 new JsonTrader(client, "ws://127.0.0.1:" + gateway.ports().webSocket())) {
             json.send("{" + logon.replace("#", "" + ++unique).replace('|', ',') + "}");
             JsonNode heard = json.expect("{}");
-            lastLogonWasClosed = heard.has("cause");
             if (mayBeOvertaken
                     && heard.path("detail").asText().startsWith("another client logged on while this logon waited")) {
-                lastLogonWasClosed = false;
-                // The logon of the connection before, which was closed unanswered, came in between.
-                exchange(logon, message);
+                // The gateway had yet to hear of the logon before, so the manual says to connect again.
+                Thread.sleep(1_000);
+                exchange(logon, message, false);
                 return;
             }
             if (!heard.has("cause")) {
