@@ -42,6 +42,7 @@ public final class Recorder implements Closeable {
     private long life;
     private Position last = Position.START;
     private long writtenNs;
+    private boolean hasFailed;
     private long askedNs = System.nanoTime() - ASK_NS;
     private volatile Point durable = Point.START;
 
@@ -75,7 +76,13 @@ public final class Recorder implements Closeable {
             if (waitedNs >= (quiet ? QUIET_SYNC_NS : BUSY_SYNC_NS)) {
                 sync();
             }
-            return follow(group, peers);
+            boolean more = follow(group, peers);
+            if (hasFailed) {
+                // A spool that failed before it had a successor is tried again only when the stream cuts it.
+                sealing.awaitNext();
+                hasFailed = false;
+            }
+            return more;
         } catch (IOException e) {
             forget();
             throw e;
@@ -213,6 +220,7 @@ public final class Recorder implements Closeable {
     }
 
     private void forget() {
+        hasFailed = true;
         shelf.setLoaded(false);
         durable = Point.START;
     }

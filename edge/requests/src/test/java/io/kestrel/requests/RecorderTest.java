@@ -1,6 +1,7 @@
 package io.kestrel.requests;
 
 import static io.kestrel.requests.TestCopy.AWAY;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,6 +122,21 @@ final class RecorderTest {
         }
         Files.delete(day);
         assertSame(blocked.catchUp(), copy("sound").catchUp());
+    }
+
+    @Test
+    void soIsOneThatComesBeforeTheNextSpoolIsBegun() throws IOException {
+        venue.trade(1_500);
+        Shelf shelf = copy("blocked").shelf;
+        Files.createFile(Files.createDirectories(shelf.folder).resolve("2027-01-15"));
+        var sealers = new AtomicReference<Executor>(Runnable::run);
+        var recorder = new Recorder(
+                shelf, Long.MAX_VALUE, work -> requireNonNull(sealers.get()).execute(work));
+        assertThatThrownBy(() -> recorder.step(venue.upstream(1), List.of())).hasMessageContaining("cannot be sealed");
+
+        sealers.set(CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS));
+
+        assertThatThrownBy(() -> recorder.step(venue.upstream(1), List.of())).hasMessageContaining("cannot be sealed");
     }
 
     private Recorder spoolAll(Shelf shelf, List<Runnable> stalled) throws IOException {
