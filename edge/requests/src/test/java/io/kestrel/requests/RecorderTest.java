@@ -132,7 +132,12 @@ final class RecorderTest {
         var sealers = new AtomicReference<Executor>(Runnable::run);
         var recorder = new Recorder(
                 shelf, Long.MAX_VALUE, work -> requireNonNull(sealers.get()).execute(work));
-        assertThatThrownBy(() -> recorder.step(venue.upstream(1), List.of())).hasMessageContaining("cannot be sealed");
+        assertThatThrownBy(() -> {
+                    while (recorder.end().id() < venue.stream("requests-1").lastId()) {
+                        recorder.step(venue.upstream(1), List.of());
+                    }
+                })
+                .hasMessageContaining("cannot be sealed");
 
         sealers.set(CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS));
 
