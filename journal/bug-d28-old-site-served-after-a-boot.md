@@ -10,7 +10,7 @@ Listed by a model that read the manual, which said so. A node asked the other si
 | Always wait | A promoted site could never start again by itself, although the burnt one has no copy to promote |
 | Take a refused connection for an answer | A promoted site is stopped too, between two steps of `promote` |
 | Any running peer vouches | One host that outlived the disaster would let the rest in |
-| **Wait once the other site's keeper has been heard** | Chosen. The note is in the data folder, which a move sets aside |
+| **Wait once the other site's keeper has been heard** | Chosen, and later [inverted](bug-moves-4-new-group-vouches.md): only a promoted site does not wait until then |
 
 A restore counts as the operator's word, once. It leaves the note, because the keeper's old copy can still be promoted afterwards.
 
@@ -18,4 +18,4 @@ A restore counts as the operator's word, once. It leaves the note, because the k
 
 **Cost.** Availability: if the whole site restarts while the standby is away, it waits for `--standby-is-not-promoted`. Nothing on an order's path.
 
-**Left.** Nodes that were never stopped serve until they hear the other site; only an arbiter or a lease could prevent that. A replica learns of a first keeper within a second, and only if it can reach it, so a site that is lost within that second starts unasked.
+**Left.** Nodes that were never stopped serve until they hear the other site; only an arbiter or a lease could prevent that. A promoted site's replica learns of the other's keeper within a second, and only if it can reach it, so a site that is lost within that second starts unasked.

@@ -59,9 +59,20 @@ class SiteReturnTest {
     }
 
     @Test
+    void aGroupThatHasNeverHeardTheKeeperAsksToo() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1 --standby")) {
+            local.ok("stop keeper-standby");
+            local.ok("add-group matching");
+            local.ok("down");
+
+            startAndSeeItAsk(local, "matching-2-a");
+            startAndSeeItAsk(local, "oms-1-a");
+        }
+    }
+
+    @Test
     void withASilentKeeperAReplicaStartsOnALeadersWordOrOnceOnTheOperators() throws IOException {
         try (TestCluster local = new TestCluster(dir).up("--replicas 1 --standby")) {
-            awaitNotes(local);
             assertThat(Files.readString(local.process("keeper-standby").log())).doesNotContain("gives only its status");
             local.ok("stop keeper-standby");
             local.ok("stop oms-1-a");
@@ -133,14 +144,6 @@ class SiteReturnTest {
             return cluster.venue().groups().get(0).revocations().stream()
                     .map(key -> key.serial())
                     .toList();
-        }
-    }
-
-    private static void awaitNotes(TestCluster local) throws IOException {
-        for (String node : REPLICAS) {
-            Path note = local.process(node).node().dataDir().resolve("standby");
-            assertThat(Await.until(TestCluster.PATIENCE, () -> Files.exists(note)))
-                    .isTrue();
         }
     }
 

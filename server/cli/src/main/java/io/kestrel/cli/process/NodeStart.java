@@ -126,19 +126,19 @@ record NodeStart(
     /** A node that a restore only asks ends with that command, or is of the bus, and no gateway runs meanwhile. */
     private void awaitLeaveToServe(SiteWatch sites) throws IOException {
         StandbyNote note = new StandbyNote(node);
-        if (!Boolean.getBoolean(NodeProcess.ONLY_ASKED) && note.exists()) {
-            if (note.mustAsk() && !sites.isVouchedFor()) {
+        if (!Boolean.getBoolean(NodeProcess.ONLY_ASKED)) {
+            if (note.mustAsk(config().sites()) && !sites.isVouchedFor()) {
                 loop.log("asks whether the standby site has been promoted. "
                         + StandbyStatus.adviceOnSilence(config().sites()));
             }
-            while (note.mustAsk() && !sites.isVouchedFor()) {
+            while (note.mustAsk(config().sites()) && !sites.isVouchedFor()) {
                 loop.execute(sites::askAround);
                 Threads.sleep(ASK_AGAIN);
             }
-            note.write();
+            note.useUpExcuse();
         }
         Worker disk = loop.call(() -> loop.worker("standby-note"));
-        var unused = sites.keeperHeard().thenRunAsync(() -> disk.run(note::write, () -> {}), loop);
+        var unused = sites.keeperHeard().thenRunAsync(() -> disk.run(note::remove, () -> {}), loop);
     }
 
     ClusterConfig config() {

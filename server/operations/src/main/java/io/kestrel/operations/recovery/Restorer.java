@@ -151,7 +151,9 @@ public final class Restorer {
                         node.name() + " has already run in generation " + plan.generation() + "; make a new plan");
             }
             setAside(node, aside);
-            if (config.sites().hasStandby() && !isPromotion()) {
+            if (config.sites().hasStandby() && isPromotion()) {
+                new StandbyNote(node).onPromotion();
+            } else if (config.sites().hasStandby()) {
                 // The operator has chosen this site. But the keeper's old copy can still be promoted later.
                 new StandbyNote(node).excuseOneStart();
             }

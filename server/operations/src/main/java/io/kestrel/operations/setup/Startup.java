@@ -73,8 +73,8 @@ public final class Startup {
 
     private boolean mustAskTheKeeper() throws IOException {
         for (NodeProcess process : cluster.localProcesses()) {
-            if (new StandbyNote(process.node()).mustAsk()) {
-                return cluster.config().sites().hasStandby();
+            if (new StandbyNote(process.node()).mustAsk(cluster.config().sites())) {
+                return true;
             }
         }
         return false;
