@@ -17,13 +17,15 @@ import java.util.stream.Stream;
  * @param forgottenThrough the version of the latest retirement that is no longer listed
  * @param keepsEnds false until both groups have rules 6
  * @param ends by the streams' names
+ * @param recoveries what restores and forced admissions of {@code oms-1} mean for the ends
  */
 public record ConsumerList(
         List<Entry> entries,
         @Since(5) long version,
         @Since(5) long forgottenThrough,
         @Since(6) boolean keepsEnds,
-        @Since(6) List<End> ends) {
+        @Since(6) List<End> ends,
+        @Since(6) Recoveries recoveries) {
     /** The version of the rules from which a list has a version. */
     public static final int RULES = 5;
 
@@ -86,16 +88,47 @@ public record ConsumerList(
      */
     public record End(String stream, String publisher, Position last) {}
 
-    public ConsumerList(List<Entry> entries, long version, long forgottenThrough) {
-        this(entries, version, forgottenThrough, false, List.of());
+    /**
+     * A recovery takes this list back. If the bus has gone back too, nobody knows the ends, or even which streams there were.
+     *
+     * @param latest the last {@link OmsReply.Consumers#recovery} that the list allows for
+     * @param usedThroughId any guest's stream may have used the IDs through this one
+     */
+    public record Recoveries(long latest, long usedThroughId) {
+        private Recoveries orLater(Recoveries other) {
+            return new Recoveries(Math.max(latest, other.latest), Math.max(usedThroughId, other.usedThroughId));
+        }
     }
 
+    public ConsumerList(List<Entry> entries, long version, long forgottenThrough) {
+        this(entries, version, forgottenThrough, false, List.of(), new Recoveries(0, 0));
+    }
+
+    /** What the first message of a guest's new stream follows. */
+    public Position startOfGuests() {
+        return new Position(recoveries.usedThroughId, 0);
+    }
+
+    /** For a guest's stream. */
     public Position endOf(String stream) {
         return ends.stream()
-                .filter(end -> end.stream.equals(stream))
+                .filter(end -> end.stream.equals(stream) && end.last.id() > recoveries.usedThroughId)
                 .map(End::last)
                 .findFirst()
-                .orElse(Position.START);
+                .orElseGet(this::startOfGuests);
+    }
+
+    /** This list, allowing for a {@link OmsReply.Consumers#recovery}. */
+    public ConsumerList afterRecovery(long recovery, boolean busRemembers) {
+        if (recovery <= recoveries.latest) {
+            return this;
+        }
+        long highestId = ends.stream().mapToLong(end -> end.last.id()).reduce(recoveries.usedThroughId, Math::max);
+        return with(new Recoveries(recovery, busRemembers ? 0 : Math.max(recovery, Eras.leap(highestId, 0))));
+    }
+
+    private ConsumerList with(Recoveries others) {
+        return new ConsumerList(entries, version, forgottenThrough, keepsEnds, ends, recoveries.orLater(others));
     }
 
     /** This list, keeping ends, with the later of each stream's. */
@@ -104,7 +137,7 @@ public record ConsumerList(
         Stream.concat(ends.stream(), others.stream())
                 .forEach(end ->
                         latest.merge(end.stream, end, (own, other) -> other.last.id() > own.last.id() ? other : own));
-        return new ConsumerList(entries, version, forgottenThrough, true, List.copyOf(latest.values()));
+        return new ConsumerList(entries, version, forgottenThrough, true, List.copyOf(latest.values()), recoveries);
     }
 
     /** The entries that are not retired. */
@@ -122,13 +155,14 @@ public record ConsumerList(
                 version,
                 forgottenThrough,
                 keepsEnds,
-                ends);
+                ends,
+                recoveries);
     }
 
     /** This list, with the other's later ends, and each cursor that is higher there for the same registration. */
     public ConsumerList raisedTo(ConsumerList other) {
         Map<Name, Entry> theirs = other.living();
-        return (other.keepsEnds ? reaching(other.ends) : this).withCursors(own -> {
+        return (other.keepsEnds ? reaching(other.ends).with(other.recoveries) : this).withCursors(own -> {
             Entry same = theirs.get(own.key());
             return same != null && same.registration == own.registration && same.bornMs == own.bornMs
                     ? Math.max(own.committedId, same.committedId)
@@ -189,9 +223,9 @@ public record ConsumerList(
         }
         List<Entry> retired = all.stream().filter(Entry::retired).toList();
         if (retired.size() <= RETIRED_KEPT) {
-            return new ConsumerList(List.copyOf(all), next, forgottenThrough, keepsEnds, ends);
+            return new ConsumerList(List.copyOf(all), next, forgottenThrough, keepsEnds, ends, recoveries);
         }
         all.remove(retired.get(0));
-        return new ConsumerList(List.copyOf(all), next, retired.get(0).changedIn, keepsEnds, ends);
+        return new ConsumerList(List.copyOf(all), next, retired.get(0).changedIn, keepsEnds, ends, recoveries);
     }
 }

@@ -217,12 +217,17 @@ public sealed interface OmsReply {
     @Tag(10)
     record AuditTrail(List<AuditEntry> entries, boolean more) implements OmsReply {}
 
-    /** {@code hasVersions} is whether the group has started {@link ConsumerList#RULES}, and {@code mayKeepEnds} {@link ConsumerList#RULES_OF_ENDS}. */
+    /**
+     * {@code hasVersions} is whether the group has started {@link ConsumerList#RULES}, and {@code mayKeepEnds} {@link ConsumerList#RULES_OF_ENDS}.
+     *
+     * @param recovery the number after which the group's counters went on at its latest restore or forced admission, or zero
+     */
     @Tag(80)
     record Consumers(
             ConsumerList list,
             @Since(5) boolean hasVersions,
-            @Since(6) boolean mayKeepEnds) implements OmsReply {}
+            @Since(6) boolean mayKeepEnds,
+            @Since(6) long recovery) implements OmsReply {}
 
     /** The requests stream. Its present life began after {@code start}. See {@link Recorded}. */
     @Tag(200)

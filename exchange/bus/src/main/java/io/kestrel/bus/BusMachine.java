@@ -125,7 +125,8 @@ public final class BusMachine implements Machine {
     /** Whether this guest's stream once had later messages. It then takes none, until it has skipped their IDs. */
     public boolean hasLostTail(String stream) {
         return cursors.containsKey(stream)
-                && outboxes.named(stream).lastId() < usedThrough(stream).id();
+                && outboxes.named(stream).lastId() < usedThrough(stream).id()
+                && BusCall.isGuestStream(stream);
     }
 
     /** The consumers that have yet to commit a message that the bus holds. */
@@ -193,8 +194,16 @@ public final class BusMachine implements Machine {
         if (hasLostTail(stream) || (!shared && !owners.claimToPublish(stream, subject))) {
             return false;
         }
-        consumersOf(stream);
+        open(stream, adopted.startOfGuests());
         return true;
+    }
+
+    private void open(String stream, Position startOfGuests) {
+        boolean isNew = !cursors.containsKey(stream);
+        consumersOf(stream);
+        if (isNew && startOfGuests.id() > 0 && BusCall.isGuestStream(stream)) {
+            outboxes.startAfter(stream, startOfGuests);
+        }
     }
 
     @Override
@@ -218,7 +227,7 @@ public final class BusMachine implements Machine {
 
     @Override
     public boolean onBlock(String stream, Block block, long timeMs) {
-        if (!adopted.ends().isEmpty() && hasLostTail(stream)) {
+        if ((!adopted.ends().isEmpty() || adopted.recoveries().usedThroughId() > 0) && hasLostTail(stream)) {
             return false;
         }
         consumersOf(stream);
@@ -307,6 +316,8 @@ public final class BusMachine implements Machine {
         if (list.version() < adopted.version()) {
             return;
         }
+        // A stream that is first heard of together with a loss may have had messages, so its consumers must meet the gap.
+        Position startOfGuests = adopted.startOfGuests();
         setAdopted(list.raisedTo(withAllCursors()));
         cursors.values().forEach(consumers -> consumers.keySet().removeIf(name -> !BusHolds.isHold(name)));
         for (ConsumerList.End end : adopted.ends()) {
@@ -321,6 +332,7 @@ public final class BusMachine implements Machine {
                 // There was room when it was registered, so it stays even if there is none now.
                 var unused = admit(new BusCall.Register(entry.stream(), entry.name()));
             }
+            open(entry.stream(), startOfGuests);
             Map<String, Long> consumers = consumersOf(entry.stream());
             long id = entry.committedId();
             consumers.put(entry.name(), id == ConsumerList.AT_THE_TRIM ? trimmedId(entry.stream()) : id);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import io.kestrel.protocol.Generations;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A publish key's stream and its consumers, when the bus loses messages that no sender refills. */
@@ -55,6 +56,58 @@ class GuestConsumerTest {
             local.ok("repair-bus");
             GuestPublisher.publish(cluster, PRICES, 13, 3);
             assertThat(readAfterTheGap(local, cluster, 13)).containsExactly(13L);
+        }
+    }
+
+    @Test
+    void noIdIsUsedAgainWhenARestorePredatesTheStreamAndTheBusIsLost(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
+            Path backup = dir.resolve("backup");
+            try (Cluster cluster = start(local)) {
+                local.ok("backup --to " + backup);
+                GuestPublisher.publish(cluster, PRICES, 10, 1);
+            }
+            local.ok("down");
+            local.ok("restore --bus-lost --accept-data-loss --from " + backup);
+            local.ok("up");
+            local.ok("repair-bus");
+
+            try (Cluster cluster = local.open()) {
+                long firstId = Generations.start(2) + 1;
+                assertThat(GuestPublisher.publishOne(cluster, PRICES)).isEqualTo(firstId);
+                try (var early = StreamConsumer.open(cluster.bus(), "rates", "risk")) {
+                    assertThat(GuestPublisher.publishOne(cluster, "rates")).isEqualTo(firstId);
+                    assertThat(readThrough(early, firstId)).containsExactly(firstId);
+                    early.commit(firstId);
+                }
+                local.ok("restart " + BUS);
+                assertThat(GuestPublisher.publishOne(cluster, PRICES)).isEqualTo(firstId + 1);
+                local.ok("verify");
+            }
+        }
+    }
+
+    @Test
+    void aStreamGoesOnWhileOneSideRemembersItsEndAndLeapsWhenNeitherDoes(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"));
+                Cluster cluster = start(local)) {
+            Disks disks = new Disks(local, dir);
+            GuestPublisher.publish(cluster, PRICES, 2, 1);
+            Path oldest = disks.copyOf(OMS);
+            GuestPublisher.publish(cluster, PRICES, 3, 1);
+            disks.force(OMS, oldest);
+            assertThat(GuestPublisher.publishOne(cluster, PRICES)).isEqualTo(4);
+
+            Path olderOms = disks.copyOf(OMS);
+            Path older = disks.copyOf(BUS);
+            GuestPublisher.publish(cluster, PRICES, 10, 1);
+            local.ok("stop " + OMS);
+            disks.goBackUnnoticed(BUS, older);
+            disks.force(OMS, olderOms);
+
+            assertThatThrownBy(() -> GuestPublisher.publishOne(cluster, PRICES)).hasMessageContaining("not_wanted");
+            local.ok("repair-bus");
+            assertThat(GuestPublisher.publishOne(cluster, PRICES)).isGreaterThan(10);
         }
     }
 

@@ -198,7 +198,12 @@ final class Interpreter {
         if (machine.rules().started() >= Lineage.SINCE_RULES && !senders.admit(fence)) {
             return NodeMessage.Refusal.STALE_TERM;
         }
-        return open(fence.stream()).fence(fence.epoch());
+        Inlet inlet = open(fence.stream());
+        if (!fence.guest().isEmpty()) {
+            // The machine may have started the stream beyond IDs that were lost.
+            inlet.passOver(outputs.named(fence.stream()).last());
+        }
+        return inlet.fence(fence.epoch());
     }
 
     /** Nothing comes before a group's founding, whatever has been sent to it. */

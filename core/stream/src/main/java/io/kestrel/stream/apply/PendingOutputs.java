@@ -36,6 +36,11 @@ final class PendingOutputs implements Outboxes {
         return named(stream, true);
     }
 
+    @Override
+    public void startAfter(String stream, Position position) {
+        named(stream).skipTo(position);
+    }
+
     /** An empty stream is left out, because a restored machine may ask for its outbox earlier or later. */
     List<Positions.Output> positions() {
         return byName.values().stream()

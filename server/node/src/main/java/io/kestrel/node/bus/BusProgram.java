@@ -114,8 +114,7 @@ public final class BusProgram implements Program {
         if (!bus.hasLostTail(stream)) {
             session.send(new NodeMessage.Reply(skip.call(), Upkeep.NOTHING));
         } else if (bus.awaitedOn(stream).isEmpty()) {
-            Position used = bus.usedThrough(stream);
-            skipTo(skip.to().id() > used.id() ? skip.to() : used, session, skip);
+            skipTo(bus.usedThrough(stream), session, skip);
         } else {
             session.send(new NodeMessage.Rejected(
                     skip.call(),

@@ -59,6 +59,7 @@ final class ConsumerCopy {
 
     private boolean omsHasVersions;
     private boolean omsMayKeepEnds;
+    private long omsRecovery;
     private boolean comparedInThisLead;
 
     /** The last held reply when the two lists were last the same. Cursors change only with such a reply. */
@@ -204,6 +205,7 @@ final class ConsumerCopy {
             kept = read.list();
             omsHasVersions = read.hasVersions();
             omsMayKeepEnds = read.mayKeepEnds();
+            omsRecovery = read.recovery();
             comparedNumber = NONE;
         }
     }
@@ -218,7 +220,7 @@ final class ConsumerCopy {
         long number = replies.lastNumber();
         ConsumerList own = adopted.keepsEnds() ? adopted.reaching(bus().uncopiedEnds()) : adopted;
         // The leader logs the ends that have been copied, which releases those messages on every member.
-        if (catchUp(replica.isLeading() ? adopted : own, theirs)) {
+        if (catchUp(replica.isLeading() ? adopted : own, allowingForRecovery(theirs, adopted))) {
             return;
         }
         recalled = true;
@@ -228,7 +230,8 @@ final class ConsumerCopy {
         } else if (own.version() == 0 && omsHasVersions && mayAdopt()) {
             keep(caller, own.first(platform.epochMillis()), theirs, () -> {});
         } else if (mayStartEnds(own)) {
-            keep(caller, own.reaching(List.of()), theirs, () -> {});
+            boolean hasGuests = bus().streams().stream().anyMatch(BusCall::isGuestStream);
+            keep(caller, own.reaching(List.of()).afterRecovery(omsRecovery, hasGuests), theirs, () -> {});
         } else if (changeIsNext && !waiting.isEmpty()) {
             changeIsNext = false;
             change(caller, waiting.getFirst(), own, theirs);
@@ -237,6 +240,14 @@ final class ConsumerCopy {
         } else {
             keep(caller, own, theirs, () -> onCopied(number));
         }
+    }
+
+    /** Order management's list, or what must replace both if that group has been recovered since they were compared. */
+    private ConsumerList allowingForRecovery(ConsumerList theirs, ConsumerList own) {
+        ConsumerList latest = own.version() > theirs.version() ? own.raisedTo(theirs) : theirs.raisedTo(own);
+        return latest.keepsEnds() && omsRecovery > latest.recoveries().latest()
+                ? latest.afterRecovery(omsRecovery, recalled && own.keepsEnds())
+                : theirs;
     }
 
     /** Returns whether the bus lacks something. A follower logs nothing, and looks again. */

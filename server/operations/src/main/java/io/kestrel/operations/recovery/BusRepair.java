@@ -98,12 +98,11 @@ public final class BusRepair {
                 .toList();
     }
 
-    /** The bus knows how far the stream had come, but a restore may have taken that back, so it also leaves earlier generations' IDs. */
+    /** The bus knows how far the stream may have come. */
     private void skipLostTail(String bus, String stream) throws IOException {
-        var least = new Position(Generations.start(cluster.config().generation()), 0);
         long heldId = Positions.of(statusOf(bus)).output(stream).last().id();
         maintenance.askLeader(
-                bus, leader -> leader.control(call -> new NodeMessage.Skip(call, stream, least), TIMEOUT));
+                bus, leader -> leader.control(call -> new NodeMessage.Skip(call, stream, Position.START), TIMEOUT));
         long skippedId = Positions.of(statusOf(bus)).output(stream).trimmed().id();
         if (skippedId > heldId) {
             report.accept(stream + ": the bus has skipped " + Wiring.range(heldId, skippedId));
