@@ -122,7 +122,7 @@ def _row(stream, value):
         fields = decode(value[26:] + bytes(1))[:3]
     elif kind == "trades":
         *fields, generation, taker_buys, buyers_request, sellers_request, maker_fee, taker_fee = _padded(
-            decode(value[26:26 + length]), 14)
+            decode(value[26:26 + length])[:14], 14)
         fields += [f"{generation}-{fields[0]}-{fields[1]}", "buy" if taker_buys else "sell", buyers_request,
                    sellers_request, _signed(maker_fee), taker_fee]
     else:

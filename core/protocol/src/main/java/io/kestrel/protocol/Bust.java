@@ -16,7 +16,8 @@ public record Bust(
         long quantity,
         boolean takerBuys,
         Side buyer,
-        Side seller) {
+        Side seller,
+        @Since(6) boolean auction) {
     /** {@code order} is the request that entered it. The fee is as in a {@link Trade}. */
     public record Side(int omsGroup, int account, long order, long fee) {}
 
@@ -82,7 +83,8 @@ public record Bust(
                         sellersGroup,
                         trade.seller,
                         trade.sellerRequest,
-                        trade.takerBuys ? trade.makerFee : trade.takerFee));
+                        trade.takerBuys ? trade.makerFee : trade.takerFee),
+                trade.auction);
     }
 
     @EveryField(of = Trade.class)
@@ -102,6 +104,7 @@ public record Bust(
         trade.sellerRequest = seller.order;
         trade.takerFee = side(takerBuys).fee;
         trade.makerFee = side(!takerBuys).fee;
+        trade.auction = auction;
         return trade;
     }
 

@@ -59,6 +59,10 @@ public final class Trade {
     @Wire(at = 14, presence = ADDED)
     public long takerFee;
 
+    /** The buyer then stands in the taker's place and the seller in the maker's, but both pay as takers. From the sixth rules on. */
+    @Wire(at = 15, presence = ADDED)
+    public boolean auction;
+
     public TradeId id() {
         return new TradeId(generation, matchingGroup, resultId);
     }

@@ -10,7 +10,6 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.TimeInForce;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -51,12 +50,13 @@ class ApiTest {
             test.ok("resume --instrument 1");
             seller.expect("{'type':'fill','maker':false}");
 
-            JsonNode maker = JSON.readTree(api.get("fills", 2).get().body()).at("/fills/0/maker");
+            JsonNode fill = JSON.readTree(api.get("fills", 2).get().body()).at("/fills/0");
+            test.ok("bust --trade " + fill.path("trade_id").asText());
+            JsonNode bust = JSON.readTree(api.get("busts", 2).get().body()).at("/busts/0");
 
-            KnownBug.expectFailure(
-                    "links-8",
-                    "but was: \"true\"",
-                    () -> assertThat(maker.asText()).isEqualTo("false"));
+            assertThat(fill.findValuesAsText("maker")).containsExactly("false");
+            assertThat(bust.findValuesAsText("maker")).containsExactly("false");
+            test.ok("verify");
         }
     }
 

@@ -139,7 +139,8 @@ public enum Schema {
                 column("change_gaps", "cause", cause),
                 table("change_marks", MARKS, tableOptions),
                 column("trades", "maker_fee", "BIGINT NOT NULL DEFAULT 0"),
-                column("trades", "taker_fee", "BIGINT NOT NULL DEFAULT 0"));
+                column("trades", "taker_fee", "BIGINT NOT NULL DEFAULT 0"),
+                column("trades", "auction", "INTEGER NOT NULL DEFAULT 0"));
     }
 
     private static Step table(String name, String columns, String options) {

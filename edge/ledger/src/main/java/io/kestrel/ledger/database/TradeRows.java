@@ -37,6 +37,7 @@ final class TradeRows implements Rows {
             new Column("seller_request", BIGINT, true, false),
             new Column("maker_fee", BIGINT, false, true),
             new Column("taker_fee", BIGINT, false, true),
+            new Column("auction", INTEGER, false, true),
             new Column("oms_group", INTEGER, false, true));
 
     /** Leaves out a row with a value that reading would round, cut or make up. SQLite stores anything in any column. */
@@ -44,8 +45,9 @@ final class TradeRows implements Rows {
             whole("id", "result_id", "price", "quantity", "maker_fee", "taker_fee") + " AND "
                     + small("matching_group", "instrument", "buyer", "seller")
                     + " AND ((time_ms IS NULL AND generation IS NULL AND taker_side IS NULL"
-                    + " AND buyer_request IS NULL AND seller_request IS NULL AND maker_fee = 0 AND taker_fee = 0)"
-                    + " OR (time_ms <> 0 AND taker_side IN ('buy', 'sell') AND "
+                    + " AND buyer_request IS NULL AND seller_request IS NULL AND maker_fee = 0 AND taker_fee = 0"
+                    + " AND auction = 0)"
+                    + " OR (time_ms <> 0 AND taker_side IN ('buy', 'sell') AND auction IN (0, 1) AND "
                     + whole("time_ms", "buyer_request", "seller_request") + " AND " + small("generation") + "))";
 
     private static final int ROWS_AN_INSERT = 4096;
@@ -127,7 +129,8 @@ final class TradeRows implements Rows {
         columns[12][row] = trade.sellerRequest;
         columns[13][row] = trade.makerFee;
         columns[14][row] = trade.takerFee;
-        columns[15][row] = omsGroup;
+        columns[15][row] = trade.auction ? 1 : 0;
+        columns[16][row] = omsGroup;
     }
 
     @EveryField(of = Trade.class)
@@ -146,6 +149,7 @@ final class TradeRows implements Rows {
         trade.sellerRequest = row.getLong(13);
         trade.makerFee = row.getLong(14);
         trade.takerFee = row.getLong(15);
+        trade.auction = row.getInt(16) == 1;
         return trade;
     }
 }

@@ -237,8 +237,8 @@ public record AccountHistory(
 
         private static Fill sideOf(Trade fill, boolean buys, PeriodAccounts accounts) {
             Instrument instrument = accounts.instrument(fill.instrument);
-            boolean maker = buys != fill.takerBuys;
-            long fee = maker ? fill.makerFee : fill.takerFee;
+            boolean maker = buys != fill.takerBuys && !fill.auction;
+            long fee = buys == fill.takerBuys ? fill.takerFee : fill.makerFee;
             Asset feeAsset = accounts.asset(buys == (fee >= 0) ? instrument.base() : instrument.quote());
             long order = buys ? fill.buyerRequest : fill.sellerRequest;
             return new Fill(

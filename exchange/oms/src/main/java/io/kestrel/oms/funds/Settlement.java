@@ -280,6 +280,7 @@ public final class Settlement {
         trade.sellerRequest = fill.takerBuys != 0 ? fill.makerRequest : fill.request;
         trade.makerFee = postings.makerFee();
         trade.takerFee = postings.takerFee();
+        trade.auction = fill.auction && venue.hasRules6();
         trade.write(trades.begin());
         trades.end();
     }

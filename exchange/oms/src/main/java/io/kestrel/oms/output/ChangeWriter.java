@@ -52,7 +52,7 @@ public final class ChangeWriter {
         // Without marks the bytes are those of the second rules, whose listings have a second section.
         int version = marks.isEmpty() ? 2 : 3;
         if (event instanceof Change.Transferred moved && !moved.reversal().isEmpty()) {
-            version = 5;
+            version = moved.reversal().get(0).bust().auction() ? 6 : 5;
         }
         Change.CODEC.write(new Change(timeMs, trades.lastId(), number, event, marks), changes.begin(), version);
         changes.end();
