@@ -155,8 +155,12 @@ public sealed interface OmsReply {
      * may read later pages at later times and then apply every report after the first page's.
      */
     @Tag(6)
-    record OpenOrders(long lastRequest, long lastReport, long streamId, List<Order> orders, boolean more)
-            implements OmsReply {}
+    record OpenOrders(long lastRequest, long lastReport, long streamId, List<Order> orders, boolean more, @Since(6) Restores restores)
+            implements OmsReply {
+        public OpenOrders(long lastRequest, long lastReport, long streamId, List<Order> orders, boolean more) {
+            this(lastRequest, lastReport, streamId, orders, more, Restores.NONE);
+        }
+    }
 
     /** An open order. The fields mean what they do in a {@link Report}. */
     record Order(

@@ -1,5 +1,6 @@
 package io.kestrel.fix;
 
+import io.kestrel.protocol.Restores;
 import io.kestrel.protocol.TraderMessage;
 
 /**
@@ -13,6 +14,7 @@ record Arrival(
         int account,
         int keySerial,
         int generation,
+        Restores restores,
         boolean resets,
         boolean cancelsOnDisconnect,
         TraderMessage.LoggedOn loggedOn,

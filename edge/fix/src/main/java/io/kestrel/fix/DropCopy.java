@@ -44,7 +44,7 @@ final class DropCopy {
     }
 
     private Reply onEntry(Report report) {
-        Ticket order = Ticket.foreign(report, report.enteredOrder());
+        Ticket order = replies.foreign(report.enteredOrder());
         switch (report.kind) {
             case ACCEPTED -> {
                 return replies.execution(order, ExecType.NEW, report);

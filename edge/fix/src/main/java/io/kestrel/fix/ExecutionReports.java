@@ -157,7 +157,7 @@ record ExecutionReports(Tickets tickets, Replies replies) {
                     report.open,
                     open ? report.filled : report.quantity,
                     report.improvement);
-            order = Ticket.foreign(report, state);
+            order = replies.foreign(state);
             if (!open) {
                 order.end(OrdStatus.DONE_FOR_DAY);
             }
@@ -243,7 +243,7 @@ record ExecutionReports(Tickets tickets, Replies replies) {
                 report.improvement);
         Ticket known = tickets.get(report.request);
         if (known == null || !known.isOrder()) {
-            return Ticket.foreign(report, state);
+            return replies.foreign(state);
         }
         known.update(state);
         return known;

@@ -36,6 +36,7 @@ import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.SenderCompID;
 import quickfix.field.Symbol;
 import quickfix.field.TargetCompID;
+import io.kestrel.protocol.Restores;
 import quickfix.field.Text;
 
 /** One FIX connection: logs on to its account, loads the session that is kept there, and carries it on. */
@@ -68,6 +69,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     private String logon = "";
     private long logonArrivedNs;
     private int generation;
+    private Restores restores = Restores.NONE;
     private @Nullable FixSession conversation;
     /** The logon is answered after this report, the last that an earlier gateway can have sent ahead. */
     private long replayThrough;
@@ -169,7 +171,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         SessionNotes sessionNotes = new SessionNotes(this, room, session().account(), token);
         long secret = server.loop().random().nextLong();
         // Reading a long history, or the data dictionary, would hold up the loop.
-        refreshListings(() -> sessionNotes.load(writersLastRequest -> setUp.call(
+        refreshListings(() -> learnRestores(loggedOn, () -> sessionNotes.load(writersLastRequest -> setUp.call(
                 () -> restore(
                         () -> new FixSession(
                                 sessionNotes,
@@ -178,7 +180,22 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
                                 session().listings(),
                                 arrival(loggedOn, writersLastRequest)),
                         loggedOn),
-                Runnable::run)));
+                Runnable::run))));
+    }
+
+    private void learnRestores(TraderMessage.LoggedOn loggedOn, Runnable then) {
+        if (generation == 1) {
+            then.run();
+            return;
+        }
+        ask(new OmsCall.GetOpenOrders(session().account(), loggedOn.lastRequest()), reply -> {
+            if (reply instanceof OmsReply.OpenOrders page) {
+                restores = page.restores();
+                then.run();
+            } else {
+                fail("cannot look up the account's orders: " + reply);
+            }
+        });
     }
 
     private Arrival arrival(TraderMessage.LoggedOn loggedOn, long writersLastRequest) {
@@ -186,6 +203,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
                 session().account(),
                 session().keySerial(),
                 generation,
+                restores,
                 asks(ResetSeqNumFlag.FIELD),
                 asks(CANCEL_ON_DISCONNECT),
                 loggedOn,

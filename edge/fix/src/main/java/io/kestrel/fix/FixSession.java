@@ -103,7 +103,7 @@ final class FixSession extends ApplicationAdapter {
             tickets.doubt();
         }
         this.memos = new Memos(sessionNotes, room, store, tickets);
-        Replies replies = new Replies(arrival.account(), arrival.generation(), listings, store);
+        Replies replies = new Replies(arrival.account(), arrival.generation(), arrival.restores(), listings, store);
         this.executions = new ExecutionReports(tickets, replies);
         this.dropCopy = sessionNotes.isDropCopy() ? new DropCopy(executions, secret) : null;
         this.stranded = new Stranded(tickets, executions);

@@ -50,10 +50,11 @@ import quickfix.field.TimeInForce;
 import quickfix.field.TradSesStatus;
 import quickfix.field.TradingSessionID;
 import quickfix.field.TransactTime;
+import io.kestrel.protocol.Restores;
 import quickfix.field.UnsolicitedIndicator;
 
 /** Builds the application messages that a trader is sent. {@code idStart} is the account and a dash. */
-record Replies(int account, int generation, Listings listings, SessionStore store, String accountText, String idStart) {
+record Replies(int account, int generation, Restores restores, Listings listings, SessionStore store, String accountText, String idStart) {
     /** FIX has 99 for other causes, but the field is one character, and QuickFIX rejects a message with two. */
     static final int MASS_CANCEL_REFUSED = 0;
 
@@ -64,8 +65,13 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
 
     static final String NO_ORDER = "NONE";
 
-    Replies(int account, int generation, Listings listings, SessionStore store) {
-        this(account, generation, listings, store, Integer.toString(account), account + "-");
+    Replies(int account, int generation, Restores restores, Listings listings, SessionStore store) {
+        this(account, generation, restores, listings, store, Integer.toString(account), account + "-");
+    }
+
+    /** The ticket of an order that the session did not enter. */
+    Ticket foreign(OmsReply.Order state) {
+        return Ticket.foreign(account, restores.generationOf(state.request(), generation), state);
     }
 
     /** An execution report that a numbered report has caused. Its ExecID is the same whichever gateway builds it. */
@@ -86,7 +92,7 @@ record Replies(int account, int generation, Listings listings, SessionStore stor
     /** The same. Its ExecID is {@code execIdStart} and then the number. */
     Reply statusOfForeign(OmsReply.Order state, String execIdStart, long number) {
         Reply status =
-                now(execution(Ticket.foreign(account, generation, state), ExecType.ORDER_STATUS, execIdStart, number));
+                now(execution(foreign(state), ExecType.ORDER_STATUS, execIdStart, number));
         if (!state.clientOrderId().isEmpty()) {
             status.setString(ClOrdID.FIELD, state.clientOrderId());
         }

@@ -3,7 +3,6 @@ package io.kestrel.fix;
 import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Codec;
-import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
@@ -105,11 +104,6 @@ final class Ticket {
         order.generation = generation;
         order.update(state);
         return order;
-    }
-
-    /** The same, with the OrderID that it had when the report was made. */
-    static Ticket foreign(Report report, OmsReply.Order state) {
-        return foreign(report.account, Generations.of(report.number), state);
     }
 
     long number() {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.Message;
+import io.kestrel.protocol.Restores;
 import quickfix.field.MsgType;
 
 /** Replaces of an order that 0.1.0 repriced: four lots filled under request 1, and six rest under request 2. */
@@ -27,6 +28,7 @@ class ChainedOrderTest {
     private final Replies replies = new Replies(
             1,
             1,
+            Restores.NONE,
             FixedListings.of(new Instrument(1, "I1", "1", "1", 1)),
             new SessionStore(sessionNotes, keeper.room, new ReportCursor(0, 0), (first, last) -> {}));
     private final List<Request> sent = new ArrayList<>();

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import quickfix.ConfigError;
 import quickfix.Message;
 import quickfix.field.MsgType;
+import io.kestrel.protocol.Restores;
 import quickfix.field.TransactTime;
 
 /** A firm's connections to its session, one after another. The test plays order management. */
@@ -37,6 +38,7 @@ final class Firm implements AutoCloseable {
     long lastRequest;
     long othersRequests;
     long lastReport;
+    Restores restores = Restores.NONE;
     long nowNs;
     /** How long each message has been in the gateway's socket when it is read. */
     long waitMs;
@@ -64,6 +66,7 @@ final class Firm implements AutoCloseable {
                         1,
                         keySerial,
                         Generations.of(lastReport),
+                        restores,
                         resets,
                         fields.contains("8013=Y"),
                         loggedOn,

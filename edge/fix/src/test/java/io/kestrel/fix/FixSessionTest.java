@@ -12,7 +12,6 @@ import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.TradingState;
-import io.kestrel.testkit.KnownBug;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import io.kestrel.protocol.Restores;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each request has one outcome, and the firm is told it, whatever becomes of its connections. */
@@ -188,15 +188,15 @@ class FixSessionTest {
         firm.answer(ACCEPTED);
         firm.read("");
         try (Firm copy = new Firm()) {
+            copy.lastReport = Generations.start(2);
+            copy.restores = new Restores(List.of(new Restores.Restore(1, 1)));
             copy.logOn(RESET).read("");
             for (Firm each : List.of(firm, copy)) {
                 each.lastReport = Generations.start(2);
                 each.report(reportOf(Report.Kind.CANCELLED, 1, 0));
             }
             assertAre(firm.read("8"), "37=1-1");
-            var copied = copy.read("8").get(0);
-            KnownBug.expectFailure(
-                    "readers-4", "2-1-1", () -> assertThat(copied.get(37)).isEqualTo("1-1"));
+            assertAre(copy.read("8"), "37=1-1");
         }
     }
 

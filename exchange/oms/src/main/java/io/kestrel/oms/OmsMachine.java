@@ -469,6 +469,9 @@ public final class OmsMachine implements Machine {
 
     @Override
     public void startGeneration(long generation) {
+        if (state.venue.hasRules6()) {
+            state.restored.onRestore();
+        }
         state.accounts.startGeneration(generation);
         sessions.brokers.onRestore();
         state.venue.noteRestored();

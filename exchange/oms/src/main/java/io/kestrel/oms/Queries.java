@@ -331,7 +331,8 @@ final class Queries {
                 state.accounts.get(slot, Accounts.LAST_REPORT),
                 reporter.lastId(),
                 page,
-                order != Pool.NONE);
+                order != Pool.NONE,
+                state.restored.of(slot));
     }
 
     private OmsReply orderState(OmsCall.GetOrder get) {

@@ -91,24 +91,36 @@ class DropCopyTest {
 
     @Test
     @Timeout(300)
-    void afterARestoreAStatusHasTheOrderIdOfTheOrdersReports(@TempDir Path folder) throws Exception {
+    void anOrderKeepsTheOrderIdOfItsOwnGenerationThroughRestores(@TempDir Path folder) throws Exception {
         try (var test = new TestCluster(folder.resolve("cluster"))) {
             test.up("--replicas 1");
-            test.ok("backup --to " + folder.resolve("backup"));
-            test.ok("down");
-            test.ok("restore --accept-data-loss --from " + folder.resolve("backup"));
-            test.ok("up");
-            test.ok("resume");
             test.ok("deposit --account 1 --asset 0 --amount 100000 --id cash");
+            String buy = "{'type':'new','side':'buy','symbol':'I1','price':'100','quantity':'1','request':";
+            for (int generation = 1; generation <= 2; generation++) {
+                try (Cluster cluster = test.open();
+                        var trader = OpenVenueTest.logOn(cluster, cluster.tradeKey(1), "")) {
+                    trader.send(buy + generation + "}").expect("{'type':'accepted'}");
+                }
+                Path backup = folder.resolve("backup-" + generation);
+                test.ok("backup --to " + backup);
+                test.ok("down");
+                test.ok("restore --accept-data-loss --from " + backup);
+                test.ok("up");
+                test.ok("resume");
+            }
             try (Cluster cluster = test.open();
                     var trader = OpenVenueTest.logOn(cluster, cluster.tradeKey(1), "")) {
-                trader.send("{'type':'new','request':1,'side':'buy','symbol':'I1','price':'100','quantity':'1'}")
-                        .expect("{'type':'accepted'}");
+                trader.send(buy + "3}").expect("{'type':'accepted'}");
                 try (var copy = dropCopy(cluster, "LogonTag2=8015=0")) {
                     copy.awaitLogon().expect("35=B");
-                    copy.expect("150=I 37=2-1-1");
-                    trader.send("{'type':'cancel','request':2,'symbol':'I1','target':1}");
-                    copy.expect("150=4 37=2-1-1");
+                    List<String> orderIds = List.of("1-1", "2-1-2", "3-1-3");
+                    for (String orderId : orderIds) {
+                        copy.expect("150=I 37=" + orderId);
+                    }
+                    for (int order = 1; order <= 3; order++) {
+                        trader.send("{'type':'cancel','request':%d,'symbol':'I1','target':%d}".formatted(3 + order, order));
+                        copy.expect("150=4 37=" + orderIds.get(order - 1));
+                    }
                 }
             }
         }

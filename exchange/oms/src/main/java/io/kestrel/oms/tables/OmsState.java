@@ -52,6 +52,7 @@ public final class OmsState {
     public final MarketSettings markets = new MarketSettings(sinceRules5, venue);
     public final Namesakes namesakes = new Namesakes(sinceRules5);
     public final SettingsTable settings = new SettingsTable(this);
+    public final RestoredAccounts restored = new RestoredAccounts(sinceRules6, accounts);
 
     /** How many groups the built-in bus has, for commands to compare their file with. Zero until a leader has said. */
     public final LongArray busGroups = sinceRules4.array(1);
