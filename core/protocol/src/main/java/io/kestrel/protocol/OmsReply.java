@@ -155,7 +155,13 @@ public sealed interface OmsReply {
      * may read later pages at later times and then apply every report after the first page's.
      */
     @Tag(6)
-    record OpenOrders(long lastRequest, long lastReport, long streamId, List<Order> orders, boolean more, @Since(6) Restores restores)
+    record OpenOrders(
+            long lastRequest,
+            long lastReport,
+            long streamId,
+            List<Order> orders,
+            boolean more,
+            @Since(6) Restores restores)
             implements OmsReply {
         public OpenOrders(long lastRequest, long lastReport, long streamId, List<Order> orders, boolean more) {
             this(lastRequest, lastReport, streamId, orders, more, Restores.NONE);

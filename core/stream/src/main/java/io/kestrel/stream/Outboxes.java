@@ -1,6 +1,7 @@
 package io.kestrel.stream;
 
 import io.kestrel.protocol.Position;
+
 /** A machine's output streams. */
 @FunctionalInterface
 public interface Outboxes {

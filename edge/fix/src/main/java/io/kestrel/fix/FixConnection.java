@@ -19,6 +19,7 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Restores;
 import io.kestrel.protocol.TraderMessage;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
@@ -36,7 +37,6 @@ import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.SenderCompID;
 import quickfix.field.Symbol;
 import quickfix.field.TargetCompID;
-import io.kestrel.protocol.Restores;
 import quickfix.field.Text;
 
 /** One FIX connection: logs on to its account, loads the session that is kept there, and carries it on. */
@@ -171,16 +171,18 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         SessionNotes sessionNotes = new SessionNotes(this, room, session().account(), token);
         long secret = server.loop().random().nextLong();
         // Reading a long history, or the data dictionary, would hold up the loop.
-        refreshListings(() -> learnRestores(loggedOn, () -> sessionNotes.load(writersLastRequest -> setUp.call(
-                () -> restore(
-                        () -> new FixSession(
-                                sessionNotes,
-                                room,
-                                secret,
-                                session().listings(),
-                                arrival(loggedOn, writersLastRequest)),
-                        loggedOn),
-                Runnable::run))));
+        refreshListings(() -> learnRestores(
+                loggedOn,
+                () -> sessionNotes.load(writersLastRequest -> setUp.call(
+                        () -> restore(
+                                () -> new FixSession(
+                                        sessionNotes,
+                                        room,
+                                        secret,
+                                        session().listings(),
+                                        arrival(loggedOn, writersLastRequest)),
+                                loggedOn),
+                        Runnable::run))));
     }
 
     private void learnRestores(TraderMessage.LoggedOn loggedOn, Runnable then) {

@@ -9,6 +9,7 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Restores;
 import io.kestrel.protocol.TradingState;
 import java.util.Arrays;
 import java.util.Locale;
@@ -50,11 +51,17 @@ import quickfix.field.TimeInForce;
 import quickfix.field.TradSesStatus;
 import quickfix.field.TradingSessionID;
 import quickfix.field.TransactTime;
-import io.kestrel.protocol.Restores;
 import quickfix.field.UnsolicitedIndicator;
 
 /** Builds the application messages that a trader is sent. {@code idStart} is the account and a dash. */
-record Replies(int account, int generation, Restores restores, Listings listings, SessionStore store, String accountText, String idStart) {
+record Replies(
+        int account,
+        int generation,
+        Restores restores,
+        Listings listings,
+        SessionStore store,
+        String accountText,
+        String idStart) {
     /** FIX has 99 for other causes, but the field is one character, and QuickFIX rejects a message with two. */
     static final int MASS_CANCEL_REFUSED = 0;
 
@@ -91,8 +98,7 @@ record Replies(int account, int generation, Restores restores, Listings listings
 
     /** The same. Its ExecID is {@code execIdStart} and then the number. */
     Reply statusOfForeign(OmsReply.Order state, String execIdStart, long number) {
-        Reply status =
-                now(execution(foreign(state), ExecType.ORDER_STATUS, execIdStart, number));
+        Reply status = now(execution(foreign(state), ExecType.ORDER_STATUS, execIdStart, number));
         if (!state.clientOrderId().isEmpty()) {
             status.setString(ClOrdID.FIELD, state.clientOrderId());
         }

@@ -5,7 +5,6 @@ import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
-import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Writer;
 import java.math.BigInteger;

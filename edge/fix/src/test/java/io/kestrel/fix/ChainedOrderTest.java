@@ -10,6 +10,7 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Restores;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.Message;
-import io.kestrel.protocol.Restores;
 import quickfix.field.MsgType;
 
 /** Replaces of an order that 0.1.0 repriced: four lots filled under request 1, and six rest under request 2. */

@@ -8,6 +8,7 @@ import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Restores;
 import io.kestrel.protocol.TraderMessage;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import quickfix.ConfigError;
 import quickfix.Message;
 import quickfix.field.MsgType;
-import io.kestrel.protocol.Restores;
 import quickfix.field.TransactTime;
 
 /** A firm's connections to its session, one after another. The test plays order management. */

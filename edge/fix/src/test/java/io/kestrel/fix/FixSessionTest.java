@@ -10,6 +10,7 @@ import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Restores;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.TradingState;
 import java.time.LocalDateTime;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.kestrel.protocol.Restores;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each request has one outcome, and the firm is told it, whatever becomes of its connections. */

@@ -316,7 +316,8 @@ public final class BusMachine implements Machine {
         if (list.version() < adopted.version()) {
             return;
         }
-        // A stream that is first heard of together with a loss may have had messages, so its consumers must meet the gap.
+        // A stream that is first heard of together with a loss may have had messages, so its consumers must meet the
+        // gap.
         Position startOfGuests = adopted.startOfGuests();
         setAdopted(list.raisedTo(withAllCursors()));
         cursors.values().forEach(consumers -> consumers.keySet().removeIf(name -> !BusHolds.isHold(name)));

@@ -117,7 +117,10 @@ final class Queries {
                     : unknown(get.account());
         } else if (query instanceof OmsCall.GetConsumers get) {
             return new OmsReply.Consumers(
-                    state.busConsumers.of(get.busGroup()), state.venue.hasRules5(), state.venue.hasRules6(), state.accounts.reportsStart());
+                    state.busConsumers.of(get.busGroup()),
+                    state.venue.hasRules5(),
+                    state.venue.hasRules6(),
+                    state.accounts.reportsStart());
         } else if (query instanceof OmsCall.GetCapacities) {
             return new Occupancy(state).describe(treasury.recordBytes());
         } else if (query instanceof OmsCall.GetAccounts get) {

@@ -118,7 +118,8 @@ class DropCopyTest {
                         copy.expect("150=I 37=" + orderId);
                     }
                     for (int order = 1; order <= 3; order++) {
-                        trader.send("{'type':'cancel','request':%d,'symbol':'I1','target':%d}".formatted(3 + order, order));
+                        trader.send(
+                                "{'type':'cancel','request':%d,'symbol':'I1','target':%d}".formatted(3 + order, order));
                         copy.expect("150=4 37=" + orderIds.get(order - 1));
                     }
                 }

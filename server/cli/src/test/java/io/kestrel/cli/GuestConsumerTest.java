@@ -11,6 +11,7 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
 import io.kestrel.operations.recovery.BusRepair;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Generations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
-import io.kestrel.protocol.Generations;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A publish key's stream and its consumers, when the bus loses messages that no sender refills. */
@@ -80,7 +80,8 @@ class GuestConsumerTest {
                     assertThat(readThrough(early, firstId)).containsExactly(firstId);
                     early.commit(firstId);
                 }
-                local.ok("restart " + BUS);
+                local.ok("stop " + BUS);
+                local.ok("start " + BUS);
                 assertThat(GuestPublisher.publishOne(cluster, PRICES)).isEqualTo(firstId + 1);
                 local.ok("verify");
             }

@@ -14,8 +14,8 @@ import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Writer;
 import io.kestrel.stream.GroupReceiver;
 import io.kestrel.stream.Receiver;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Fills a stream on {@code bus-1} with messages of one byte, with a publish key. A {@code lastId} of zero stands for the next ID. */
 record GuestPublisher(Receiver bus, AtomicLong lastId, int content, CompletableFuture<Long> held)

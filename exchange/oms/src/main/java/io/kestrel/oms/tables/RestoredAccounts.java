@@ -24,7 +24,8 @@ public final class RestoredAccounts {
     public void onRestore() {
         for (int slot = 1; slot <= accounts.lastSlot(); slot++) {
             if (accounts.getInt(slot, Accounts.OPEN_ORDERS) > 0) {
-                rows.set(rows.findOrInsert(slot, generation()), LAST_REQUEST, accounts.get(slot, Accounts.LAST_REQUEST));
+                rows.set(
+                        rows.findOrInsert(slot, generation()), LAST_REQUEST, accounts.get(slot, Accounts.LAST_REQUEST));
             }
         }
     }

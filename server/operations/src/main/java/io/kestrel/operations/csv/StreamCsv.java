@@ -126,7 +126,9 @@ public final class StreamCsv {
                 .append(result.auction ? "auction" : result.kind == Result.Kind.CANCELLED ? result.reason.label() : "");
     }
 
-    @EveryField(of = Trade.class, except = {"generation", "auction"})
+    @EveryField(
+            of = Trade.class,
+            except = {"generation", "auction"})
     private void trade(StringBuilder row) {
         row.append(trade.read(message).matchingGroup);
         field(row, trade.resultId);
