@@ -3,6 +3,7 @@ package io.kestrel.ledger;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Archiver;
 import io.kestrel.ledger.database.Database;
+import io.kestrel.ledger.files.Sealer;
 import io.kestrel.ledger.statement.DaybookVolumes;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
@@ -19,24 +20,27 @@ final class Archiving {
 
     private final Archiver archiver;
     private final Bookkeeping bookkeeping;
+    private final NodeConfig ledger;
     private final NodeConfig.Archive place;
     private long restNs = REST_NS;
 
-    Archiving(Archiver archiver, Bookkeeping bookkeeping, NodeConfig.Archive place) {
+    Archiving(Archiver archiver, Bookkeeping bookkeeping, NodeConfig ledger) {
         this.archiver = archiver;
         this.bookkeeping = bookkeeping;
-        this.place = place;
+        this.ledger = ledger;
+        place = ledger.archive().orElseThrow();
     }
 
     /** Rests as long as it last worked, or longer, and then moves a few files. Returns what an operator must see to, or nothing. */
-    String step(List<String> streams) {
+    String step(List<String> streams, List<NodeConfig> otherHolders) {
         LockSupport.parkNanos(restNs);
         long startNs = System.nanoTime();
         LocalDate firstKept = LocalDate.now(ZoneOffset.UTC).minusDays(place.afterDays());
         boolean moved = false;
         try {
             archiver.archive().relist();
-            archiver.archive().folder();
+            Sealer.makeFolder(archiver.archive().folder());
+            SharedArchives.requireSeparate(ledger, otherHolders);
             for (String stream : streams) {
                 Optional<DaybookVolumes> shelf = bookkeeping.shelf(Streams.source(stream));
                 if (shelf.isPresent()) {

@@ -80,10 +80,11 @@ public final class Ledger {
         onGrowth(config, bus);
         keepMending(platform.worker("mend"));
         keepBooks(platform.worker("daybook"));
-        config.node(name).archive().ifPresent(place -> {
-            var archiving = new Archiving(new Archiver(tables(), database.archive(), config.id()), bookkeeping, place);
+        if (config.node(name).archive().isPresent()) {
+            var archiving = new Archiving(
+                    new Archiver(tables(), database.archive(), config.id()), bookkeeping, config.node(name));
             keepArchiving(archiving, platform.worker("archive"));
-        });
+        }
     }
 
     /**
@@ -288,7 +289,12 @@ public final class Ledger {
 
     private void keepArchiving(Archiving archiving, Worker worker) {
         List<String> streams = List.copyOf(postings.keySet());
-        worker.call(() -> archiving.step(streams), trouble -> {
+        List<NodeConfig> others = streams.stream()
+                .flatMap(stream -> Ledgers.posting(config, stream).stream())
+                .filter(other -> !other.name().equals(name))
+                .distinct()
+                .toList();
+        worker.call(() -> archiving.step(streams, others), trouble -> {
             archiveTrouble = loggedIfNew(trouble, archiveTrouble);
             keepArchiving(archiving, worker);
         });

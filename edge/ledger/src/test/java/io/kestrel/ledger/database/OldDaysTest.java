@@ -31,7 +31,6 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Terms;
 import io.kestrel.protocol.Trade;
-import io.kestrel.testkit.KnownBug;
 import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -134,10 +133,7 @@ class OldDaysTest {
             }
 
             long mostRows = Math.max(rows(first), rows(second));
-            KnownBug.expectFailure(
-                    "D31",
-                    "rows outside the archive",
-                    () -> assertThat(mostRows).as("rows outside the archive").isEqualTo(3L * TRADES_A_DAY));
+            assertThat(mostRows).as("rows outside the archive").isEqualTo(3L * TRADES_A_DAY);
         }
     }
 

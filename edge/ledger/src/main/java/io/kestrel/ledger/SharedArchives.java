@@ -1,0 +1,48 @@
+package io.kestrel.ledger;
+
+import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.database.Archive;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Finds the archives that would make one copy out of two, as far as this host can see them. */
+final class SharedArchives {
+    private SharedArchives() {}
+
+    /** Each ledger makes its own folder before it looks, so of two that share, at least one keeps its rows. */
+    static void requireSeparate(NodeConfig own, List<NodeConfig> others) throws IOException {
+        Path place = own.archive().orElseThrow().dir();
+        for (NodeConfig other : others) {
+            if (other.archive().isEmpty()) {
+                continue;
+            }
+            Path beside = place.resolve(other.name());
+            Path theirs = Archive.folderOf(other).orElseThrow();
+            if (Files.exists(beside)) {
+                throw sharing(beside);
+            } else if (shareADevice(place, theirs) && !shareTheirDatabasesDevice(own, other)) {
+                throw sharing(theirs);
+            }
+        }
+    }
+
+    /** Then, as in a cluster on one machine, moving the rows makes nothing worse. */
+    private static boolean shareTheirDatabasesDevice(NodeConfig one, NodeConfig other) throws IOException {
+        return one.jdbcUrl().isEmpty()
+                && other.jdbcUrl().isEmpty()
+                && shareADevice(one.dataDir(), other.dataDir())
+                && !Files.isSameFile(one.dataDir(), other.dataDir());
+    }
+
+    private static boolean shareADevice(Path own, Path other) throws IOException {
+        return Files.exists(other) && Files.getAttribute(own, "unix:dev").equals(Files.getAttribute(other, "unix:dev"));
+    }
+
+    private static IOException sharing(Path theirs) {
+        return new IOException(
+                "another ledger's archive, " + theirs
+                        + ", is on the same storage; move one of the two folders to separate storage, and change that ledger's archive_dir");
+    }
+}
