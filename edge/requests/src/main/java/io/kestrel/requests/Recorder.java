@@ -84,6 +84,9 @@ public final class Recorder implements Closeable {
             }
             return more;
         } catch (IOException e) {
+            if (!(e instanceof OtherStream)) {
+                shelf.keepReadable();
+            }
             forget();
             throw e;
         }
@@ -116,8 +119,7 @@ public final class Recorder implements Closeable {
         try {
             load();
             if (!block.after().equals(last)) {
-                throw new IOException(
-                        "the stream is not the one that " + shelf.folder + " has through ID " + last.id());
+                throw new OtherStream(shelf, last);
             }
             append(block);
         } catch (IOException e) {
@@ -303,7 +305,7 @@ public final class Recorder implements Closeable {
         askedNs = System.nanoTime();
         OmsReply.RequestRecord state = group.state();
         if (state.life() <= life && (differs || state.lastId() < last.id())) {
-            throw new IOException("the stream is not the one that " + shelf.folder + " has through ID " + last.id());
+            throw new OtherStream(shelf, last);
         }
         return state.life() > life && (differs || state.start().id() < last.id()) && rejoin(group, state, peers);
     }
@@ -416,6 +418,13 @@ public final class Recorder implements Closeable {
         life = newLife;
         last = synced;
         durable = end();
+    }
+
+    /** What the shelf has may not be the group's record. */
+    private static final class OtherStream extends IOException {
+        OtherStream(Shelf shelf, Position last) {
+            super("the stream is not the one that " + shelf.folder + " has through ID " + last.id());
+        }
     }
 
     /** The next messages are trimmed, and a copy that may have them does not answer. */

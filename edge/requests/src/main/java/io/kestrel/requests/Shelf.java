@@ -24,12 +24,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The folder with one copy of one group's record: sealed parts, and after them spools. A part makes way only for a sound one that
@@ -54,6 +56,9 @@ public final class Shelf {
 
     private volatile boolean loaded;
 
+    /** Answers from the files as they were when the recorder last failed, until it has loaded them again. */
+    private volatile @Nullable RequestSource asLeft;
+
     /** Set when a part may have gone missing, for the {@link Curator}. */
     volatile boolean needsCare;
 
@@ -62,12 +67,26 @@ public final class Shelf {
 
     /** Reads nothing yet. {@code parent} is a ledger's data folder, or a backup. */
     public Shelf(Path parent, String cluster, int omsGroup) {
-        folder = parent.resolve(Streams.requests(omsGroup));
+        this(parent.resolve(Streams.requests(omsGroup)), cluster);
+    }
+
+    private Shelf(Path folder, String cluster) {
+        this.folder = folder;
         this.cluster = cluster;
     }
 
     public RequestSource source() {
-        return new ShelfReader(this);
+        var current = new ShelfReader(this);
+        return question -> Objects.requireNonNullElse(asLeft, current).ask(question);
+    }
+
+    /** For the recorder, when it cannot write. Loading writes too, but reading does not. */
+    void keepReadable() {
+        try {
+            asLeft = Files.isDirectory(folder) ? new Shelf(folder, cluster).stopped() : null;
+        } catch (IOException unreadableToo) {
+            asLeft = null;
+        }
     }
 
     /** For a shelf that no process is writing. It changes nothing. */
@@ -119,6 +138,7 @@ public final class Shelf {
     void setLoaded(boolean now) {
         loaded = now;
         if (now) {
+            asLeft = null;
             onJump();
         }
     }

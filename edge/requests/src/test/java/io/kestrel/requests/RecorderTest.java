@@ -125,6 +125,22 @@ final class RecorderTest {
     }
 
     @Test
+    void aCopyThatCannotWriteStillGivesWhatItHas() throws IOException {
+        venue.trade(500);
+        TestCopy full = copy("full").catchUp();
+        List<long[]> rows = full.rows(1, PartTable.REQUESTS);
+        Files.createFile(full.shelf.folder.resolve("2027-01-16"));
+        venue.timeMs += 86_400_000;
+        venue.trade(1_000);
+        assertThatThrownBy(() -> full.catchUp().catchUp()).hasMessageContaining("cannot be sealed");
+
+        for (TestCopy failing : List.of(full, copy("full"))) {
+            assertThatThrownBy(failing::catchUp).hasMessageContaining("cannot be sealed");
+            assertThat(failing.rows(1, PartTable.REQUESTS)).startsWith(rows.toArray(long[][]::new));
+        }
+    }
+
+    @Test
     void soIsOneThatComesBeforeTheNextSpoolIsBegun() throws IOException {
         venue.trade(1_500);
         Shelf shelf = copy("blocked").shelf;
