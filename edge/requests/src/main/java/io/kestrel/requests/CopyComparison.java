@@ -2,44 +2,93 @@ package io.kestrel.requests;
 
 import io.kestrel.protocol.Recorded.Point;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Has copies of one group's record read all their sealed parts, and compares the stream's checksum at the end of each. */
+/**
+ * Has copies of one group's record read all their sealed parts. It compares those that end alike by the stream's checksum there, and
+ * others that share IDs by their rows.
+ */
 public final class CopyComparison {
-    private record Seen(String holder, Summary summary) {}
+    private record Seen(String holder, RequestSource copy, Summary summary) {
+        Part part() {
+            return summary.part();
+        }
+
+        SharedRows.Held rows() {
+            return new SharedRows.Held(copy, part());
+        }
+    }
 
     private final Map<Point, Seen> ends = new HashMap<>();
+    private final Map<Part, Seen> distinct = new LinkedHashMap<>();
     private final List<String> faults = new ArrayList<>();
+    private long lastLife;
 
     /** Returns how many parts it has. */
     public int add(String holder, RequestSource copy) {
         List<Part> all = RequestRecord.partsOf(copy, Point.START, 0);
-        long lastLife = all.stream().mapToLong(Part::life).max().orElse(0);
+        lastLife = all.stream().mapToLong(Part::life).reduce(lastLife, Math::max);
         List<Part> parts = all.stream().filter(Part::sealed).toList();
+        List<Seen> sound = new ArrayList<>();
         for (Part part : parts) {
-            String ids = "IDs " + (part.afterId() + 1) + " to " + part.lastId();
             if (!Question.Verdict.CODEC
                     .decode(copy.ask(new Question.IsSound(part)))
                     .yes()) {
-                faults.add(holder + " has a damaged file for " + ids + ", and now copies it again if it can");
+                faults.add(holder + " has a damaged file for " + sharedIds(part, part)
+                        + ", and now copies it again if it can");
                 continue;
             }
-            Summary summary = RequestRecord.describe(copy, part);
-            Seen other = ends.putIfAbsent(summary.part().end(), new Seen(holder, summary));
-            // The two branches of a life that ended in a forced admission may happen to end alike.
-            if (other != null
-                    && !other.summary.last().equals(summary.last())
-                    && (part.life() == lastLife
-                            || other.summary.ledMs(part.lastId()) == summary.ledMs(part.lastId()))) {
-                faults.add(other.holder + " and " + holder + " differ in " + ids);
+            var seen = new Seen(holder, copy, RequestRecord.describe(copy, part));
+            sound.add(seen);
+            Seen other = ends.putIfAbsent(seen.part().end(), seen);
+            if (other != null && !other.summary.last().equals(seen.summary.last()) && areOfOneLog(other, seen)) {
+                faults.add(difference(other, seen));
             }
         }
+        sound.forEach(seen -> distinct.putIfAbsent(seen.part(), seen));
         return parts.size();
     }
 
+    /** It reads the rows of parts that overlap, and throws if their copies have gone away since they were added. */
     public List<String> faults() {
-        return faults;
+        List<String> all = new ArrayList<>(faults);
+        List<Seen> open = new ArrayList<>();
+        for (Seen next : distinct.values().stream()
+                .sorted(Comparator.comparing(seen -> seen.part().start()))
+                .toList()) {
+            open.removeIf(seen -> !seen.part().overlaps(next.part()));
+            open.stream()
+                    .filter(seen -> seen.part().lastId() != next.part().lastId())
+                    .filter(seen -> areOfOneLog(seen, next) && !rowsAgree(seen, next))
+                    .forEach(seen -> all.add(difference(seen, next)));
+            open.add(next);
+        }
+        return all;
+    }
+
+    /** A life that ended in a forced admission may have two branches. */
+    private boolean areOfOneLog(Seen one, Seen other) {
+        long id = Math.min(one.part().lastId(), other.part().lastId());
+        return one.part().life() == lastLife || one.summary.ledMs(id) == other.summary.ledMs(id);
+    }
+
+    private static boolean rowsAgree(Seen one, Seen other) {
+        return Stream.of(PartTable.values()).allMatch(table -> new SharedRows(table, one.rows(), other.rows()).agree());
+    }
+
+    private static String difference(Seen one, Seen other) {
+        return Stream.of(one.holder, other.holder).sorted().collect(Collectors.joining(" and ")) + " differ in "
+                + sharedIds(one.part(), other.part());
+    }
+
+    private static String sharedIds(Part one, Part other) {
+        return "IDs " + (Math.max(one.afterId(), other.afterId()) + 1) + " to "
+                + Math.min(one.lastId(), other.lastId());
     }
 }

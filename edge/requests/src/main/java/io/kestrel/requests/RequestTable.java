@@ -52,7 +52,19 @@ public final class RequestTable {
     static final long SELL = 2;
     static final long PENDING = 1;
 
+    /** What a resend repeats. Its deadline may differ. */
+    static final List<Column> TERMS =
+            List.of(INSTRUMENT, ACTION, SIDE, TIF, PRICE, QUANTITY, TARGET, TYPE, SELF_TRADE, STOP_PRICE, EXPIRY_MS);
+
     private RequestTable() {}
+
+    /** In one course of events, only one row uses each of an account's numbers. */
+    static boolean usesItsNumber(long[] row) {
+        long outcome = OUTCOME.of(row);
+        return outcome != code(Outcome.TOO_OLD)
+                && outcome != code(Outcome.SKIPS_AHEAD)
+                && outcome != code(Outcome.OTHER_CONTENT);
+    }
 
     static long code(Outcome outcome) {
         return PENDING + Columns.code(outcome);

@@ -65,8 +65,9 @@ record RequestsCheck(Cluster cluster, Consumer<String> findings) {
                 findings.accept("not checked: " + stream + " in " + ledger.name() + ": " + away.getMessage());
             }
         }
-        if (!comparison.faults().isEmpty()) {
-            throw new BrokenPromiseException(stream + ": " + String.join("; ", comparison.faults()));
+        List<String> faults = comparison.faults();
+        if (!faults.isEmpty()) {
+            throw new BrokenPromiseException(stream + ": " + String.join("; ", faults));
         }
         return copies;
     }
