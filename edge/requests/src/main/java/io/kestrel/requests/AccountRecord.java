@@ -58,6 +58,7 @@ public record AccountRecord(RequestRecord record, int account) {
             if (chain.stretches.get(at).mayHaveRows(firstMs, toMs)) {
                 int place = at;
                 var later = new Acceptances(chain, at);
+                var resends = new LateResends(record, filter(), chain.stretches.get(at));
                 record.scan(chain.stretches.get(at), table, filter(), row -> {
                     if (time.isIn(row)
                             ? time.of(row) >= firstMs && time.of(row) <= toMs
@@ -65,7 +66,9 @@ public record AccountRecord(RequestRecord record, int account) {
                         if (table == PartTable.REQUESTS && RequestTable.OUTCOME.of(row) == RequestTable.PENDING) {
                             later.complete(row);
                         }
-                        visitor.accept(row);
+                        if (table == PartTable.RESULTS || !resends.contains(row)) {
+                            visitor.accept(row);
+                        }
                     }
                 });
             }

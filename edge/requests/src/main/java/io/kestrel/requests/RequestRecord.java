@@ -182,6 +182,19 @@ public final class RequestRecord {
         return first ? OptionalLong.empty() : OptionalLong.of(chain.latestBefore(at));
     }
 
+    /** Whether it shows that none of so many matching groups has a result through a time that is still to come. */
+    public boolean hasResultsThrough(long timeMs, int matchingGroups) {
+        Chain chain = chain(Point.START, timeMs);
+        return chain.stretches.stream()
+                        .flatMap(stretch -> chain.summary(stretch.last()).reached().stream())
+                        .filter(reached -> reached.timeMs() > timeMs)
+                        .map(Summary.Reached::matchingGroup)
+                        .distinct()
+                        .limit(matchingGroups)
+                        .count()
+                == matchingGroups;
+    }
+
     /** Whether every copy has answered so far. */
     public boolean hasHeardAll() {
         return silence.isEmpty();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Block;
@@ -16,10 +17,10 @@ import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -104,20 +105,36 @@ final class RequestRecordTest {
     }
 
     /** As after a failover, when a gateway sends again all that has had no answer. */
-    @Test
-    void givesARequestOneOutcomeHoweverLateItIsSentAgain() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void givesARequestOneOutcomeHoweverLateItIsSentAgain(int partsBetween) {
         var venue = new TestVenue(1, 5);
         Request first = new Request();
         first.account = 1;
         venue.send(first);
         venue.refuse(false, Report.RESEND_WINDOW);
+        for (int part = 0; part < partsBetween; part++) {
+            venue.command(1, new OmsCall.SealRequests());
+            venue.refuse(false, 1);
+        }
+        long resentMs = ++venue.timeMs;
         venue.sendAsItIs(first);
-        List<long[]> rows = copiesOf(venue).get(0).rows(1, PartTable.REQUESTS);
+        TestCopy copy = copiesOf(venue).get(0);
 
-        KnownBug.expectFailure(
-                "C1",
-                "too_old",
-                () -> assertThat(rows).map(RequestTable.OUTCOME::label).containsOnly("unknown_instrument"));
+        assertThat(copy.rows(1, PartTable.REQUESTS))
+                .map(RequestTable.OUTCOME::label)
+                .hasSize(1 + Report.RESEND_WINDOW + partsBetween)
+                .containsOnly("unknown_instrument");
+
+        first.price = 5;
+        venue.sendAsItIs(first);
+        List<long[]> late = new ArrayList<>();
+        new AccountRecord(copy.catchUp().record(), 1)
+                .read(PartTable.REQUESTS, OptionalLong.of(resentMs), Long.MAX_VALUE, late::add);
+        assertThat(late)
+                .as("another request under that number")
+                .map(row -> RequestTable.PRICE.of(row) + " " + RequestTable.OUTCOME.label(row))
+                .containsExactly("5 too_old");
     }
 
     @ParameterizedTest
@@ -136,14 +153,66 @@ final class RequestRecordTest {
             assertThat(comparison.add("ledger-" + ledger, copy.shelf.source())).isPositive();
         }
 
-        if (partsEndAlike) {
-            assertThat(comparison.faults()).singleElement().asString().contains("ledger-1 and ledger-2 differ");
-        } else {
-            KnownBug.expectFailure(
-                    "1.17",
-                    "not to be empty",
-                    () -> assertThat(comparison.faults()).isNotEmpty());
+        assertThat(comparison.faults()).singleElement().asString().contains("ledger-1 and ledger-2 differ");
+    }
+
+    /** The second copy starts at a trim point, and either ends first or goes further. */
+    @ParameterizedTest
+    @CsvSource({"0,false", "0,true", "9,false", "9,true"})
+    void soAreCopiesWhosePartsNeitherStartNorEndAlike(int furtherRequests, boolean differs) {
+        var comparison = new CopyComparison();
+        for (boolean second : List.of(false, true)) {
+            var venue = new TestVenue(1, 5);
+            venue.refuse(false, 3);
+            if (second) {
+                venue.trim(1);
+            }
+            Request request = new Request();
+            request.account = 1;
+            request.price = second && differs ? 2 : 1;
+            venue.send(request);
+            venue.refuse(false, second ? furtherRequests : 4);
+            venue.command(1, new OmsCall.SealRequests());
+            TestCopy copy = new TestCopy(venue, folder.resolve("ledger-" + second), 1).catchUp();
+            assertThat(comparison.add("ledger-" + second, copy.shelf.source())).isPositive();
         }
+
+        assertThat(comparison.faults()).hasSize(differs ? 1 : 0);
+    }
+
+    @Test
+    void failsIfTheOnlyCopyOfTheNewestRowsDiesAtAnyQuestion() {
+        var venue = new TestVenue(1, 5);
+        venue.refuse(false, 3);
+        TestCopy behind = new TestCopy(venue, folder.resolve("behind"), 1).catchUp();
+        venue.refuse(false, 3);
+        TestCopy ahead = new TestCopy(venue, folder.resolve("ahead"), 1).catchUp();
+        List<String> outcomes = new ArrayList<>();
+        for (int answers = 0; answers < 10; answers++) {
+            int[] left = {answers};
+            RequestSource dying = question -> (left[0]-- > 0 ? ahead.shelf.source() : TestCopy.AWAY).ask(question);
+            var record = new RequestRecord(List.of(behind.shelf.source(), dying));
+            try {
+                record.await(ahead.recorder.end(), Duration.ZERO);
+                outcomes.add(TestCopy.rows(record, 1, PartTable.REQUESTS).size() + " rows");
+            } catch (KestrelException e) {
+                outcomes.add("failed");
+            }
+        }
+        assertThat(outcomes).containsOnly("failed", "6 rows");
+    }
+
+    @Test
+    void showsThroughWhatTimeEveryResultHasCome() {
+        var venue = new TestVenue(1, 5);
+        venue.trade(300);
+        long heldMs = venue.timeMs;
+        venue.held.add("results-2");
+        venue.trade(300);
+        RequestRecord record = copiesOf(venue).get(0).record();
+
+        assertThat(record.hasResultsThrough(heldMs - 150, TestVenue.GROUPS)).isTrue();
+        assertThat(record.hasResultsThrough(heldMs, TestVenue.GROUPS)).isFalse();
     }
 
     @Test

@@ -6,13 +6,11 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.protocol.Outcome;
-import io.kestrel.protocol.Report;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +53,7 @@ class RecordedRequestsTest {
             loading.get();
 
             List<String> told = Printed.firstColumns(5, Files.readAllLines(dir.resolve("told/requests.csv")));
-            assertThat(withoutLateCopies(answers(local)))
+            assertThat(answers(local))
                     .anyMatch(row -> row.contains("insufficient_funds"))
                     .containsExactlyInAnyOrderElementsOf(told.subList(1, told.size()));
             String book = "book " + local.ok("instruments").get(1).split(",", -1)[1];
@@ -117,8 +115,35 @@ class RecordedRequestsTest {
             local.ok("down");
             local.ok("restore --accept-data-loss --from " + dir.resolve("backup"));
             local.ok("up");
+            assertThat(local.ok("requests --account " + account)).isEqualTo(recorded);
+            local.run("requests --account " + (account + 1)).failedWith(2, "there is no account");
+
             local.ok(add + 1);
             assertThat(local.ok("requests --account " + account)).hasSize(2).isEqualTo(recorded);
+        }
+    }
+
+    @Test
+    void resultsThatWaitForTheBusAreNotTakenForNone() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1");
+                Cluster cluster = local.open();
+                var buyer = new TestTrader(cluster, cluster.tradeKey(1));
+                var seller = new TestTrader(cluster, cluster.tradeKey(2))) {
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id cash");
+            local.ok("deposit --account 2 --asset 1 --amount 10 --id coins");
+            String bus = cluster.config().members("bus-1").get(0).name();
+            local.ok("stop " + bus);
+            assertThat(buyer.buy(1, 10, 1)).isEqualTo(Outcome.ACCEPTED);
+            assertThat(seller.sell(1, 10, 1)).isEqualTo(Outcome.ACCEPTED);
+            long toMs = System.currentTimeMillis() + 1_000;
+            String results = "requests --account 1 --results --to " + toMs;
+            assertThat(Await.until(TestCluster.PATIENCE, () -> System.currentTimeMillis() > toMs))
+                    .isTrue();
+
+            local.run(results).failedWith(1, "may not yet have all up to that time");
+
+            local.ok("up");
+            assertThat(local.ok(results)).hasSize(2).last().asString().contains("fill");
         }
     }
 
@@ -137,22 +162,6 @@ class RecordedRequestsTest {
                                     .collect(Collectors.joining(","))));
         }
         return answers;
-    }
-
-    /** After a failover, a resend from beyond the window is recorded behind its original. The client hides that answer. */
-    private static List<String> withoutLateCopies(List<String> answers) {
-        Set<String> originals = new HashSet<>();
-        List<String> kept = new ArrayList<>();
-        for (String answer : answers) {
-            String[] cells = answer.split(",", -1);
-            String request = cells[0] + "," + cells[1];
-            String endOfItsWindow = cells[0] + "," + (Long.parseLong(cells[1]) + Report.RESEND_WINDOW);
-            if (!answer.equals(request + ",too_old,,") || !originals.containsAll(List.of(request, endOfItsWindow))) {
-                kept.add(answer);
-                originals.add(request);
-            }
-        }
-        return kept;
     }
 
     private static Set<String> files(TestCluster local, String ledger) throws IOException {

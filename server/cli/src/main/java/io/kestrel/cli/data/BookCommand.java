@@ -4,16 +4,13 @@ import io.kestrel.cli.common.ClusterCommand;
 import io.kestrel.cli.common.Output;
 import io.kestrel.cli.common.TimeArgument;
 import io.kestrel.client.Book;
-import io.kestrel.client.KestrelException;
 import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.ledger.statement.PastListings;
-import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.operations.LoggedGroups;
 import io.kestrel.operations.RecordedRequests;
 import io.kestrel.operations.Venue;
-import io.kestrel.operations.verify.Drain;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
@@ -21,7 +18,6 @@ import io.kestrel.protocol.Uncrossing;
 import io.kestrel.requests.PastBook;
 import io.kestrel.requests.RequestRecord;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,13 +147,7 @@ public final class BookCommand extends ClusterCommand {
         for (int group = 1; group <= cluster.config().groups("oms"); group++) {
             var recorded = new RecordedRequests(cluster, group);
             var record = new RequestRecord(recorded.copies());
-            book.add(
-                    record,
-                    () -> {
-                        drain(cluster);
-                        record.await(recorded.end(RequestCommands.PATIENCE), RequestCommands.PATIENCE);
-                    },
-                    recorded::lostNothingAt);
+            book.add(record, () -> RequestCommands.awaitResults(recorded, record), recorded::lostNothingAt);
         }
         return isEmpty(book) || hadItsNumber(cluster, instrument, timeMs) ? book : new PastBook(instrument, timeMs);
     }
@@ -171,18 +161,6 @@ public final class BookCommand extends ClusterCommand {
             var past = PastListings.read(
                     record, record.daybooks(), cluster.config().groups("oms"));
             return past.isSameIn(past.generationAt(timeMs), instrument);
-        }
-    }
-
-    private static void drain(Cluster cluster) {
-        var drain = new Drain(cluster, RequestCommands.PATIENCE).withReceipts();
-        try {
-            if (!Await.until(RequestCommands.PATIENCE, drain::poll)) {
-                throw new KestrelException(
-                        "the record may not yet have all up to that time: waiting for " + drain.waitingFor());
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

@@ -5,8 +5,11 @@ import io.kestrel.cli.common.Output;
 import io.kestrel.cli.common.TimeArgument;
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.LoggedGroups;
 import io.kestrel.operations.RecordedRequests;
+import io.kestrel.operations.verify.Drain;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Recorded;
@@ -18,6 +21,7 @@ import io.kestrel.requests.RequestRecord;
 import io.kestrel.requests.Results;
 import io.kestrel.requests.parquet.Column;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +36,20 @@ public final class RequestCommands {
     static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private RequestCommands() {}
+
+    /** Waits until the record has all that matching has done with the requests so far. */
+    static void awaitResults(RecordedRequests recorded, RequestRecord record) {
+        var drain = new Drain(recorded.cluster(), PATIENCE).withReceipts();
+        try {
+            if (!Await.until(PATIENCE, drain::poll)) {
+                throw new KestrelException(
+                        "the record may not yet have all up to that time: waiting for " + drain.waitingFor());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        record.await(recorded.end(PATIENCE), PATIENCE);
+    }
 
     @Command(name = "requests", description = "Print an account's requests as CSV, from the record.")
     public static final class Print extends ClusterCommand {
@@ -59,6 +77,9 @@ public final class RequestCommands {
 
         private boolean headed;
 
+        /** The venue has no such account now. A restore or a forced admission may have lost it. */
+        private @Nullable IllegalArgumentException unknown;
+
         /** A group's record, which may have rows of the account through a time. */
         private record Source(RequestRecord record, long lastMs) {}
 
@@ -73,6 +94,9 @@ public final class RequestCommands {
             try (Output out = new Output()) {
                 for (Source source : sources(cluster)) {
                     print(source.record, Math.min(toMs - 1, source.lastMs), table, out);
+                }
+                if (unknown != null && !headed) {
+                    throw unknown;
                 }
                 head(table, out);
             }
@@ -112,6 +136,9 @@ public final class RequestCommands {
                         cluster.venue().within(LEADER).holderOf(account).venue().group();
                 end = new RecordedRequests(cluster, group).end(LEADER);
                 holder = group;
+            } catch (IllegalArgumentException e) {
+                new LoggedGroups(cluster).requireInFile();
+                unknown = e;
             } catch (KestrelException e) {
                 System.err.println("kestrel: the latest requests may be missing: " + e.getMessage());
             }
@@ -120,13 +147,22 @@ public final class RequestCommands {
                 if (group != holder) {
                     var recorded = new RecordedRequests(cluster, group);
                     var record = new RequestRecord(recorded.copies());
-                    (holder == 0 ? OptionalLong.of(Long.MAX_VALUE) : endOfEarlierLives(recorded, record))
+                    (holder == 0 && unknown == null
+                                    ? OptionalLong.of(Long.MAX_VALUE)
+                                    : endOfEarlierLives(recorded, record))
                             .ifPresent(lastMs -> sources.add(new Source(record, lastMs)));
                 }
             }
             if (holder != 0) {
-                var record = new RequestRecord(new RecordedRequests(cluster, holder).copies());
+                var recorded = new RecordedRequests(cluster, holder);
+                var record = new RequestRecord(recorded.copies());
                 record.await(end, PATIENCE);
+                // Results have matching's time, and may still be on their way over the bus.
+                if (results
+                        && toMs <= System.currentTimeMillis()
+                        && !record.hasResultsThrough(toMs - 1, cluster.config().groups("matching"))) {
+                    awaitResults(recorded, record);
+                }
                 sources.add(new Source(record, Long.MAX_VALUE));
             }
             return sources;
