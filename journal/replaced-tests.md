@@ -345,6 +345,7 @@ A model that wrote none of them read the changes from c37f73cc to 5a035763. It r
 
 ## Not yet checked by a second model
 
+- `PreviousReleaseTest` [stages a rebuild again](bug-test-leader-gave-way-in-a-rebuild.md) if the leader has logged that it gave way.
 - `TextFuzzTest` now retries an overtaken logon once. The verdict above would allow that only after an unanswered logon, which failed: a broker's is answered before every loop has heard of it, and the manual allows the refusal then too.
 - `ReplayTest.theElectionWaitsFor...` has two bounds of 1 s, where that verdict proposed one.
 - `LostSettingsTest` marks the unaided return of a lost setting as expected to fail, and makes its other checks after the copy that `setup` makes.

@@ -30,6 +30,11 @@ class PreviousReleaseTest {
     /** Only a leader that has dropped its first log file sends a snapshot. This many requests fill one in each group. */
     private static final int FIRST_REQUESTS = 300_000;
 
+    /** A node's pause between handovers doubles from 2 s, so the last of these outlasts a rebuild. */
+    private static final int MOST_STAGINGS = 5;
+
+    private static final String GAVE_WAY = "handing over to .*, because this node";
+
     @Test
     void eachReleaseLeadsTheOtherAndInstallsItsSnapshotsAndThenTheNewRulesStart(@TempDir Path dir) throws IOException {
         PreviousRelease old = new PreviousRelease("0.5.0");
@@ -115,15 +120,30 @@ class PreviousReleaseTest {
         }
     }
 
-    /** Has a release rebuild a node, and makes sure that it got the leader's own snapshot. */
+    /**
+     * Has a release rebuild a node, and makes sure that it got the leader's own snapshot. No election timeout keeps a
+     * leader that a busy machine slows from handing over. Another's snapshot proves nothing, so the rebuild is then
+     * staged again. Any other loss of the lead fails.
+     */
     private static void install(TestCluster local, String leader, String node, Consumer<String> release)
             throws IOException {
         String group = node.substring(0, node.lastIndexOf('-'));
-        local.ok("snapshot " + leader);
         Path log = local.process(node).log();
-        int before = Files.readString(log).length();
-        release.accept("replace-disk --erase " + node);
-        assertThat(Files.readString(log).substring(before)).contains("installed a snapshot");
-        assertThat(local.leaderOf(group)).isEqualTo(leader);
+        Path leadersLog = local.process(leader).log();
+        for (int stagings = 0; stagings < MOST_STAGINGS; stagings++) {
+            int leaderBefore = Files.readString(leadersLog).lastIndexOf("elected in term");
+            local.ok("snapshot " + leader);
+            int before = Files.readString(log).length();
+            release.accept("replace-disk --erase " + node);
+            if (local.leaderOf(group).equals(leader)) {
+                assertThat(Files.readString(log).substring(before)).contains("installed a snapshot");
+                return;
+            }
+            assertThat(Files.readString(leadersLog).substring(leaderBefore))
+                    .as("why %s no longer leads", leader)
+                    .containsPattern(GAVE_WAY);
+            release.accept("handover " + group + " --to " + leader);
+        }
+        throw new AssertionError(leader + " handed over in each rebuild of " + node);
     }
 }

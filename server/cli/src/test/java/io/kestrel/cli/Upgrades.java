@@ -41,7 +41,7 @@ final class Upgrades {
         Files.writeString(
                 file,
                 Files.readString(file)
-                        // Leaders change only when the test says, however busy the machine is.
+                        // No leader is deposed, however busy the machine is.
                         .replaceFirst("election_timeout_ms = \\d+", "election_timeout_ms = 2000")
                         .replaceFirst("log_segment_bytes = \\d+", "log_segment_bytes = " + (2 << 20))
                         .replaceFirst("snapshot_every_bytes = \\d+", "snapshot_every_bytes = " + (512 << 10)));
