@@ -33,7 +33,9 @@ class KafkaRightsTest extends LoneBrokerScenario {
         copy(TRANSACTION_LOG);
         publishAndStop(1, 100);
         restartWithoutTheRightToAlter("", TRANSACTION_LOG);
-        await(() -> catchThrowable(() -> bus.prepare(TIMEOUT)) == null, () -> "the setup to pass");
+        await(
+                () -> String.valueOf(catchThrowable(() -> bus.prepare(TIMEOUT))).contains("lacks the right to Alter"),
+                () -> "the setup to refuse");
 
         Leader next = leader(2);
         publish(next, 200);

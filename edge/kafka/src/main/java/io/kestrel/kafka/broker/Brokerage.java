@@ -7,6 +7,7 @@ import java.util.Set;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.acl.AclOperation;
+import io.kestrel.client.KestrelException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
@@ -41,6 +42,9 @@ record Brokerage(int known, List<BrokerSettings> answered, List<Node> silent, bo
 
     void require(int replicas) {
         answered.forEach(broker -> broker.require(replicas));
+        if (!mayAbort) {
+            throw new KestrelException(NO_RIGHT);
+        }
     }
 
     List<String> notes(int replicas) {
