@@ -1,5 +1,6 @@
 package io.kestrel.kafka.broker;
 
+import io.kestrel.client.KestrelException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -7,7 +8,6 @@ import java.util.Set;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.acl.AclOperation;
-import io.kestrel.client.KestrelException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  */
 public record TopicName(String first, long firstId, long life) {
     /** The last is the one that carries the stream. */
-    static final Comparator<TopicName> ORDER =
+    public static final Comparator<TopicName> ORDER =
             Comparator.comparingLong(TopicName::firstId).thenComparingLong(TopicName::life);
 
     private static final Pattern MOVED =

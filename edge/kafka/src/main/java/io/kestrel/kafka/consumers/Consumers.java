@@ -81,6 +81,12 @@ public final class Consumers {
         return places.stream().map(Place::name).toList();
     }
 
+    /** Whether the group of any of these names has this offset in the topic. */
+    public boolean anyResumesAt(List<Registry.Name> names, TopicPartition partition, long offset) {
+        return groups.of(partition, names.stream().map(Consumers::keyOf).toList()).values().stream()
+                .anyMatch(committed -> committed.offset() == offset);
+    }
+
     /** As of the last {@link #follow}. For any thread. */
     public boolean followsStockConsumer() {
         return followsStockConsumer;

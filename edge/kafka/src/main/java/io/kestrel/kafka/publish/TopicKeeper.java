@@ -36,6 +36,7 @@ final class TopicKeeper implements AutoCloseable {
     private final Inspection inspection;
     private volatile List<BusCall.Cursor> cursors = List.of();
     private volatile Optional<String> trouble = Optional.empty();
+    private volatile Optional<String> closingTrouble = Optional.empty();
     private volatile boolean mayLackNames;
     private boolean tablesSound;
     private @Nullable Publication swept;
@@ -67,6 +68,21 @@ final class TopicKeeper implements AutoCloseable {
                     + " waits for Kafka, and its consumers may be further on than is shown: " + brokers.explain(e));
             throw e;
         }
+        if (sweep) {
+            mendClosedTopics(session);
+        }
+    }
+
+    /** Nothing that is wrong with an earlier topic may stop the stream. */
+    private void mendClosedTopics(Publication session) {
+        try {
+            new ClosedTopics(brokers, stream, tables.consumers)
+                    .mend(logged.names(), session.held().producer());
+            closingTrouble = Optional.empty();
+        } catch (KafkaException | KestrelException e) {
+            closingTrouble = Optional.of(
+                    "an earlier topic of " + stream + " may lack its closing record: " + brokers.explain(e));
+        }
     }
 
     /** As of the last round that could read them. For any thread. */
@@ -80,7 +96,7 @@ final class TopicKeeper implements AutoCloseable {
                 ? Optional.of("nothing of " + stream
                         + " is deleted from Kafka, since an upgrade, a restore or a forced admission"
                         + " may have lost a consumer. Register any that is missing, and run kestrel confirm-consumers")
-                : Optional.empty());
+                : closingTrouble);
     }
 
     /** For any thread. */

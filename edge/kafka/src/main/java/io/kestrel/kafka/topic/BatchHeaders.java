@@ -53,8 +53,18 @@ public final class BatchHeaders {
 
     /** Where the stream goes on, if a publisher has closed the topic with this record. */
     static Optional<TopicName> sequelOf(ConsumerRecord<?, ?> record) {
+        return namedSequel(record).filter(sequel -> originOf(record) == Origin.PLACED);
+    }
+
+    /** Whether it sends a stock consumer to a later topic. A closing record that is written again has no fence, and may land anywhere. */
+    public static boolean isClosing(ConsumerRecord<?, ?> record) {
+        return namedSequel(record)
+                .filter(sequel -> TopicName.ORDER.compare(sequel, TopicName.of(record.topic())) > 0)
+                .isPresent();
+    }
+
+    private static Optional<TopicName> namedSequel(ConsumerRecord<?, ?> record) {
         return Optional.ofNullable(record.headers().lastHeader(MOVED))
-                .filter(moved -> originOf(record) == Origin.PLACED)
                 .map(Header::value)
                 .map(value -> TopicName.of(new String(value, StandardCharsets.UTF_8)))
                 .filter(sequel ->

@@ -39,7 +39,7 @@ public final class Continuity {
     public Optional<String> add(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         TopicRecord entry = TopicRecord.decode(record);
         if (entry == null) {
-            return BatchHeaders.sequelOf(record).isPresent()
+            return BatchHeaders.isClosing(record)
                     ? Optional.empty()
                     : fault(record, "has a record that Kestrel did not write");
         }

@@ -13,7 +13,6 @@ import io.kestrel.kafka.StockConsumer;
 import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.kafka.topic.TopicAudit;
 import io.kestrel.stream.Bookmarks;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -123,8 +122,23 @@ class KafkaLostTailTest extends LoneBrokerScenario {
         restartWithCopiesOf(topic + "-0");
         publish(node(2, 2).fence(), 300);
 
-        long readId = StockConsumer.readAll(kafka.bootstrap(), topic).id();
-        KnownBug.expectFailure("J7", "but was: 100L", () -> assertThat(readId).isEqualTo(300));
+        await(() -> StockConsumer.readAll(kafka.bootstrap(), topic).id() == 300, () -> "another closing record");
+        assertThat(bus.audit(STREAM, TIMEOUT).fault()).isEmpty();
+    }
+
+    @Test
+    void aStockConsumerIsSentOnAlthoughItsOffsetLiesJustPastTheClosingRecords() {
+        register("risk");
+        publishAndStop(1, 100);
+        publish(node(2, 1).fence(), 200);
+
+        for (int time = 1; time <= 2; time++) {
+            commitOffset("risk", endOffset());
+            var closing = StockConsumer.firstAfter(100, kafka.bootstrap(), topic, groupOf("risk"));
+            assertThat(closing.headers().lastHeader("kestrel-moved").value())
+                    .asString()
+                    .isEqualTo(bus.topicOf(STREAM, TIMEOUT));
+        }
     }
 
     @Test
