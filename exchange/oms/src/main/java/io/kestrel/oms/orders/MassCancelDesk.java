@@ -41,7 +41,7 @@ final class MassCancelDesk {
         } else if (venue.pressure(0) == Pressure.FULL) {
             outcome = Outcome.OVERLOADED;
         } else if (awaited.stream().anyMatch(this::hasNoRoomToWait)) {
-            outcome = overdraw(request.slot, awaited) ? Outcome.ACCEPTED : Outcome.OVERLOADED;
+            outcome = overdraw(request, awaited) ? Outcome.ACCEPTED : Outcome.OVERLOADED;
         } else if (!matching.hasOrdersToCancel(request.slot)) {
             anyOf = awaited.isEmpty() ? groupsToAnswer(groups) : awaited;
             outcome = anyOf.isEmpty() || venue.pressure(anyOf.get(0)) == Pressure.FULL
@@ -55,28 +55,17 @@ final class MassCancelDesk {
     }
 
     /**
-     * One that has something to cancel waits even in a full queue. So that this cannot be repeated without end, its account then gets
-     * no new orders while the queue stays full. Returns whether it may.
+     * One that has something to cancel waits even in a full queue. So that this cannot be repeated without end, it keeps the room of
+     * one of the orders that it cancels until it is answered. Returns whether it may.
      */
-    private boolean overdraw(int slot, List<Integer> awaited) {
+    private boolean overdraw(Incoming request, List<Integer> awaited) {
         if (!venue.hasRules6()
-                || !matching.hasOrdersToCancel(slot)
+                || !matching.hasOrdersToCancel(request.slot)
                 || awaited.stream().anyMatch(group -> venue.pressure(group) == Pressure.FULL)) {
             return false;
         }
-        sent.overdraw(
-                slot, awaited.stream().filter(this::hasNoRoomToWait).findFirst().orElseThrow());
+        sent.overdrafts.add(request.slot, request.number);
         return true;
-    }
-
-    /** See {@link #overdraw}. */
-    boolean barsOrdersOf(int slot) {
-        int group = sent.overdrawnGroup(slot);
-        if (group == 0 || hasNoRoomToWait(group)) {
-            return group != 0;
-        }
-        sent.endOverdraft(slot);
-        return false;
     }
 
     /**

@@ -9,6 +9,7 @@ import io.kestrel.oms.tables.MarketSettings;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OpenOrders;
 import io.kestrel.oms.tables.OrderCursor;
+import io.kestrel.oms.tables.Overdrafts;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Outcome;
@@ -22,6 +23,7 @@ final class OrderDesk {
     private final MarketSettings markets;
     private final Capacities capacities;
     private final OpenOrders orders;
+    private final Overdrafts overdrafts;
     private final Holdings holdings;
     private final AccountCursor account;
     private final OrderCursor order;
@@ -32,6 +34,7 @@ final class OrderDesk {
         markets = state.markets;
         capacities = state.capacities;
         orders = state.orders;
+        overdrafts = state.sent.overdrafts;
         holdings = state.holdings;
         account = order.account;
         this.order = order;
@@ -98,8 +101,8 @@ final class OrderDesk {
         if (!venue.hasRules2()) {
             return orders.count() < FIRST_RULES_ORDERS ? Outcome.ACCEPTED : Outcome.OVERLOADED;
         }
-        int open = account.openOrders();
-        if (!capacities.admits(Capacity.OPEN_ORDERS, open, orders.count())) {
+        long open = account.openOrders() + overdrafts.countOf(request.slot);
+        if (!capacities.admits(Capacity.OPEN_ORDERS, open, orders.count() + overdrafts.count())) {
             return open >= capacities.of(Capacity.OPEN_ORDERS) / 4 ? Outcome.TOO_MANY_ORDERS : Outcome.OVERLOADED;
         }
         long used = holdings.rows();

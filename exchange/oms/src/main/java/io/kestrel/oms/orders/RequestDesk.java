@@ -65,7 +65,7 @@ public final class RequestDesk {
             outcome = takeAddendum(request, batch, outcome);
         }
         if (outcome == Outcome.ACCEPTED) {
-            outcome = request.isOrder() ? enter(request, group, timeMs) : changeOrders(request, group, timeMs);
+            outcome = request.isOrder() ? orders.enter(request, group, timeMs) : changeOrders(request, group, timeMs);
         }
         if (outcome == Outcome.ACCEPTED) {
             numbers.forward(request, batch, group, timeMs);
@@ -77,13 +77,6 @@ public final class RequestDesk {
         } else {
             numbers.refuse(request, batch, outcome, timeMs);
         }
-    }
-
-    private Outcome enter(Incoming request, int group, long timeMs) {
-        // A late one is expired, as it would be in a LateRun.
-        return !request.isLateAt(timeMs) && massCancels.barsOrdersOf(request.slot)
-                ? Outcome.OVERLOADED
-                : orders.enter(request, group, timeMs);
     }
 
     /** An amend that is sure to miss is not kept, so only its answer needs its ID. */

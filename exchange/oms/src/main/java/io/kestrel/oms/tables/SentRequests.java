@@ -65,11 +65,10 @@ public final class SentRequests {
     /** By matching group. Counted only under the fourth rules. */
     private final LongArray waitingCopies;
 
-    /** By slot: the group in whose full queue a mass cancel of the account has been given a place. Only under the sixth rules. */
-    private final Table overdrafts;
+    public final Overdrafts overdrafts;
 
     SentRequests(Memory memory) {
-        overdrafts = new Table(memory.since(OmsState.LAYOUT_OF_RULES_6), 1);
+        overdrafts = new Overdrafts(memory.since(OmsState.LAYOUT_OF_RULES_6));
         queues = new Pool(memory, QUEUE_WORDS);
         while (queues.size() < Instrument.MAX_MATCHING_GROUP) {
             queues.allocate();
@@ -116,19 +115,6 @@ public final class SentRequests {
         }
     }
 
-    /** The group whose queue the account has overdrawn, or zero. */
-    public int overdrawnGroup(int slot) {
-        return overdrafts.size() == 0 ? 0 : (int) overdrafts.get(overdrafts.find(slot, 0), 0);
-    }
-
-    public void overdraw(int slot, int group) {
-        overdrafts.set(overdrafts.findOrInsert(slot, 0), 0, group);
-    }
-
-    public void endOverdraft(int slot) {
-        overdrafts.remove(overdrafts.find(slot, 0));
-    }
-
     public void expectParts(int slot, long number, int parts) {
         partsLeft.set(partsLeft.insert(slot, number), 0, parts);
     }
@@ -139,6 +125,7 @@ public final class SentRequests {
         boolean last = row != Pool.NONE && partsLeft.add(row, 0, -1) == 0;
         if (last) {
             partsLeft.remove(row);
+            overdrafts.remove(slot, number);
         }
         return last;
     }

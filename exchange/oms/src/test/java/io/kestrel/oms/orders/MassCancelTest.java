@@ -147,36 +147,50 @@ class MassCancelTest {
     @Test
     void waitingCannotFillTheQueueOfAGroupThatIsAway() {
         oms.apply(new OmsChange.SetCapacity(Capacity.WAITING_REQUESTS, 5, false));
+        oms.apply(new OmsChange.SetCapacity(Capacity.OPEN_ORDERS, 8, false));
         trader.logIn(0).buy(2, 1, 1);
         for (int round = 0; round < 20; round++) {
             trader.buy(1, 1, 1);
             trader.cancelAll(0);
             exchange.match(oms, 1, Integer.MAX_VALUE);
             exchange.deliver("receipts-1-1", oms, Integer.MAX_VALUE);
+            exchange.deliver("results-1", oms, Integer.MAX_VALUE);
         }
 
-        assertThat(oms.machine.awaitingReceipt(2)).isEqualTo(11);
-        assertThat(trader.refusals()).containsOnly(Outcome.OVERLOADED);
+        // The account's share is five: its order in the lost group, and four mass cancels beyond the queue's ten.
+        assertThat(oms.machine.awaitingReceipt(2)).isEqualTo(14);
+        assertThat(trader.refusals()).containsOnly(Outcome.TOO_MANY_ORDERS, Outcome.OVERLOADED);
+        TradingDesk other = new TradingDesk(oms, 2).deposit(0, 1_000).logIn(0);
+        other.buy(1, 1, 1);
+        assertThat(other.refusals()).isEmpty();
+
+        exchange.drain();
+        trader.send(6, () -> trader.order(1, true, 1, 1));
+        assertThat(trader.openOrders()).hasSize(5);
     }
 
     @Test
-    void aFullQueueRefusesTheOrdersAfterOneThatHasSomethingToCancelAndNotItself() {
+    void aFullQueueRefusesNeitherOneThatHasSomethingToCancelNorOrdersElsewhere() {
         oms.apply(new OmsChange.SetCapacity(Capacity.WAITING_REQUESTS, 5, false));
         trader.logIn(0).buy(2, 1, 1);
         trader.cancelAll(0);
         TradingDesk other = new TradingDesk(oms, 2).deposit(0, 1_000).logIn(0);
         other.send(20, () -> other.order(2, true, 1, 1));
-        trader.buy(1, 1, 1);
 
-        trader.cancelAll(0);
-        exchange.match(oms, 1, Integer.MAX_VALUE);
-        assertThat(exchange.matcher(1).restingOrders()).isZero();
-        long barred = trader.buy(1, 1, 1);
+        for (int round = 0; round < 20; round++) {
+            trader.buy(1, 1, 1);
+            exchange.match(oms, 1, Integer.MAX_VALUE);
+            assertThat(exchange.matcher(1).restingOrders()).isOne();
+            trader.cancelAll(0);
+            exchange.match(oms, 1, Integer.MAX_VALUE);
+            assertThat(exchange.matcher(1).restingOrders()).isZero();
+        }
+        exchange.deliver("receipts-1-1", oms, Integer.MAX_VALUE);
+        assertThat(trader.reports(Kind.ACCEPTED)).as("only the orders").hasSize(20);
         exchange.drain();
-        long later = trader.buy(1, 1, 1);
 
-        assertThat(trader.reports(Kind.REFUSED)).map(report -> report.request).containsExactly(barred);
-        assertThat(trader.openOrders()).containsExactly(later);
+        assertThat(trader.reports(Kind.ACCEPTED)).as("all the rest").hasSize(22);
+        assertThat(trader.openOrders()).isEmpty();
     }
 
     /** Before the fourth rules, every group counts as busy for an account with this many orders. */
