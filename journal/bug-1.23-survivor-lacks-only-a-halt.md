@@ -1,12 +1,11 @@
-# 1.23: a survivor that lacks only a halt or a logon is refused
+# 1.23: a survivor that lacked only a halt or a logon was refused
 
-**Open.** Found by a model that tested the recovery guide.
+Found by a model that tested the recovery guide.
 
-**How it shows.** `force-admission` refuses a survivor of order management that lacks only a halt, or a cancel-on-disconnect logon to an account with an older order. That leaves a restore, which loses more.
+**How it showed.** `force-admission` refused a survivor of order management that lacked only a halt, or a cancel-on-disconnect logon to an account with an older order. That left a restore, which loses more.
 
-**Cause.** Both [send matching a directive](states-in-matching.md), which takes an ID of the orders stream. The survivor would give that ID to another message.
+**Cause.** Both [send matching a directive](states-in-matching.md), which takes an ID of the orders stream. The survivor would have given that ID to another message.
 
-**No fix was tried.** [The same refusal for fees](bug-admin-3-survivor-lacked-only-fees.md) describes one.
+**Fix.** It [goes on after such messages](survivor-goes-on-after-directives.md). The halt stays in force, since matching owns it.
 
-**Tests.** `LostSettingsTest.aSurvivorCanDoWithoutAHalt` and `...ALogonThatCancelsOnDisconnect` are expected to fail. They show the message for matching, and do not run the command.
-A fix that lets the survivor skip such messages must replace them.
+**Tests.** `LostSettingsTest.aSurvivorCanDoWithout*`, which replace two expected failures that only counted messages, and `LostDirectivesTest` with real processes.

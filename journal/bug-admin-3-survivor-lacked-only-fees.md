@@ -6,10 +6,6 @@ Found by a model that tested the operator's tools. 0.5.0 admitted it.
 
 **Fix.** A group whose leader has logged that it is the only one sends matching no changed settings. A group that is added later gets them from `setup`, before it has accounts.
 
-**Still open** with several order-management groups, and so is 1.23 (a lost halt or logon). Two ways were weighed, and neither was built:
+With several groups, the survivor [goes on after the lost messages](survivor-goes-on-after-directives.md). So does a survivor of `oms-2` that lacks only what it was told of them.
 
-- Send fees, limits and sizes by the command alone. A command that dies would again leave groups charging different fees, which is worse than this refusal.
-- Let the survivor go on from matching's tail, as it does for the changes stream. Matching would have to prove that the missing messages held no order, and the survivor
-  would have to take receipts for messages that it never sent, some of them trimmed. This would close 1.23 too. There was no time to test it.
-
-**Tests.** `LostSettingsTest.aSoleGroupsSurvivorCanDoWithoutItsLastSettings`; `soCanASurvivorOfTheFirstOfTwoGroups` is expected to fail.
+**Tests.** `LostSettingsTest.aSoleGroupsSurvivorCanDoWithoutItsLastSettings`, `soCanASurvivorOfTheFirstOfTwoGroups` and `aSurvivorOfTheSecond*`; `LostDirectivesTest`.

@@ -31,7 +31,7 @@ matching's leader also [logs that it has met one](bug-o25-quiet-group-misses-a-s
 **A cost that we had not foreseen.** Directives and notices take IDs in the orders and receipts streams. So a survivor of order management that
 lacks only a halt, or a cancel-on-disconnect logon to an account with an older order, is now refused a forced admission, and only a restore is left.
 A model that tested the recovery guide found both, with `orders-1-1: IDs 2 to 2, which matching-1 has received`; a stopped account and plain logons were still admitted.
-The refusal stays: matching has acted on the directive, and the survivor would give its ID to an order. The guide was wrong, and now says so.
+Since rules 6, it [goes on after them](survivor-goes-on-after-directives.md).
 
 **For later states.** `Matcher.enter` is the one place that asks `BookStates`. A change that matching makes by itself needs only a
 sequence and the same notice, which reaches `TradingStates.onNotice` in every group that matching has heard from. A pull's results

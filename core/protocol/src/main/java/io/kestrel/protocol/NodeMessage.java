@@ -5,6 +5,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Proof;
+import io.kestrel.protocol.machine.LostExchange;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
@@ -271,9 +272,12 @@ public sealed interface NodeMessage {
     @Tag(53)
     record ForceAdmission(long call) implements Control {}
 
-    /** Precedes a forced admission that gives up published changes: if this node leads, they keep their IDs. */
+    /** Precedes a forced admission that gives up published changes, or directives: if this node leads, they keep their IDs. */
     @Tag(99)
-    record GoOnFrom(long call, List<NodeStatus.Input> published) implements Upkeep {}
+    record GoOnFrom(
+            long call,
+            List<NodeStatus.Input> published,
+            @Since(6) List<LostExchange> exchanges) implements Upkeep {}
 
     /** Precedes a forced admission: if this node leads, it revokes whichever of these its log has lost, before any input. */
     @Tag(118)

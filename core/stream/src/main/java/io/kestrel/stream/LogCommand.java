@@ -10,6 +10,7 @@ import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Tag;
+import io.kestrel.protocol.machine.LostExchange;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
@@ -81,6 +82,10 @@ public sealed interface LogCommand {
             this(era, List.of());
         }
     }
+
+    /** After a forced admission: takes an orders stream and its receipts beyond what lost entries had. A repeat changes nothing. */
+    @Tag(45)
+    record GoOnAfter(LostExchange lost) implements LogCommand {}
 
     /** Starts a version of the machine's rules, unless it or a later one is in force. */
     @Tag(30)

@@ -5,6 +5,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Rules;
+import io.kestrel.protocol.machine.LostExchange;
 import io.kestrel.replication.Image;
 import java.io.IOException;
 import java.io.InputStream;
@@ -125,6 +126,14 @@ public interface Machine {
      * restore. That is replicated state.
      */
     default void attach(ToLongFunction<String> receivedIds) {}
+
+    /**
+     * Its group has gone on after messages that lost entries had sent and received.
+     *
+     * @param unsent how many its orders stream has just passed over
+     * @param lostReceipts whether its receipts stream has passed over any
+     */
+    default void goOnAfter(LostExchange lost, long unsent, boolean lostReceipts) {}
 
     /** If the era is new, entries before this one may have been lost to a forced admission. */
     default void startEra(long era, long timeMs) {}

@@ -17,10 +17,12 @@ import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NoOtherCase;
+import io.kestrel.protocol.Rights;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.machine.Directive;
+import io.kestrel.protocol.machine.LostExchange;
 import io.kestrel.protocol.machine.MatchingCall;
 import io.kestrel.protocol.machine.Notice;
 import io.kestrel.replication.Image;
@@ -34,6 +36,7 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -67,6 +70,7 @@ public final class MatchingMachine implements Machine {
     private final ReceiptWriter receipts;
     private final BookStates states;
     private final KeptSettings settings;
+    private final Dispensables dispensables;
     private final Silences silences;
     /** By order-management group, whether a {@link MatchingCall.Meet} has named it. */
     private final LongArray met;
@@ -76,6 +80,11 @@ public final class MatchingMachine implements Machine {
     private final Ticker ticker;
     private final Matcher matcher;
     private final Map<String, Integer> senders = new HashMap<>();
+
+    private ToLongFunction<String> receivedIds = stream -> 0;
+
+    /** By order-management group, the end of its latest block, which counts as received only once {@link #onBlock} has returned. */
+    private final long[] blockEnds = new long[Addressees.MAX_GROUP + 1];
 
     // Of the block or pull that is being applied. A block has no pullSequence.
     private int omsGroup;
@@ -92,6 +101,7 @@ public final class MatchingMachine implements Machine {
 
     MatchingMachine(int group, Outboxes outboxes, BookTuning tuning) {
         settings = new KeptSettings(memory.since(LAYOUT_OF_RULES_6));
+        dispensables = new Dispensables(memory.since(LAYOUT_OF_RULES_6));
         Memory sinceRules5 = memory.since(LAYOUT_OF_RULES_5);
         states = new BookStates(sinceRules5);
         silences = new Silences(sinceRules5);
@@ -130,6 +140,10 @@ public final class MatchingMachine implements Machine {
             begin(senders.computeIfAbsent(stream, Streams::source), timeMs);
             // First, because the orders are accepted however long they take to match.
             receipts.confirm(omsGroup, first, (int) block.count(), timeMs);
+            blockEnds[omsGroup] = block.last().id();
+            if (ruleBook.hasRules6() && dispensables.onBlock(omsGroup, block)) {
+                noteDispensableReceipt(omsGroup);
+            }
             decoder.wrap(block.messages(), first, ruleBook.hasRules5());
             matcher.arrivals.setSendersTime(sendersTimeMs);
             matcher.upkeep.expire(timeMs, first - 1);
@@ -237,8 +251,9 @@ public final class MatchingMachine implements Machine {
             settings.keep(latest);
             knownGroups().filter(other -> other != 1).forEach(other -> tell(other, latest));
         }
-        if (wish.onlyAsks() && wish.settings().isEmpty()) {
+        if (wish.onlyAsks() && wish.instrument() == 0 && wish.settings().isEmpty()) {
             tellAllSettings(omsGroup);
+            states.instruments().forEach(instrument -> tell(omsGroup, states.describe(instrument, 0)));
         }
     }
 
@@ -296,6 +311,19 @@ public final class MatchingMachine implements Machine {
 
     private void tell(int receiver, Notice notice) {
         receipts.tell(receiver, notice, lastSequence.get(0) + 1, entryTimeMs);
+        if (ruleBook.hasRules6() && Dispensables.include(notice)) {
+            noteDispensableReceipt(receiver);
+        }
+    }
+
+    private void noteDispensableReceipt(int receiver) {
+        long answeredId = Math.max(blockEnds[receiver], receivedIds.applyAsLong(Streams.orders(receiver, group)));
+        dispensables.addReceipt(receiver, receipts.lastId(receiver), answeredId, lastSequence.get(0));
+    }
+
+    @Override
+    public void attach(ToLongFunction<String> receivedIds) {
+        this.receivedIds = receivedIds;
     }
 
     /** Whether the leader must log a {@link MatchingCall.Expire} now and then. */
@@ -363,6 +391,10 @@ public final class MatchingMachine implements Machine {
         if (BookCall.isOne(body)) {
             return Ticker.objection(caller, query, BookCall.CODEC.decode(body));
         }
+        if (query && Rights.ADMINS.include(caller.scope()) && Codec.isOfKind(body, MatchingCall.CanDoWithout.class)) {
+            var unused = MatchingCall.CODEC.decode(body);
+            return "";
+        }
         return RulesVersion.objection(caller, query, body);
     }
 
@@ -394,6 +426,11 @@ public final class MatchingMachine implements Machine {
 
     @Override
     public DirectBuffer onQuery(DirectBuffer body) {
+        if (Codec.isOfKind(body, MatchingCall.CanDoWithout.class)) {
+            var asked = (MatchingCall.CanDoWithout) MatchingCall.CODEC.decode(body);
+            return LostExchange.Verdict.CODEC.encode(new LostExchange.Verdict(
+                    dispensables.judge(asked.span()).stream().toList()));
+        }
         BookCall.GetLevels levels = (BookCall.GetLevels) BookCall.CODEC.decode(body);
         return BookCall.Page.CODEC.encode(
                 ticker.levels(levels, matcher.standing(levels.instrument(), states.applying(levels.instrument()))));

@@ -33,6 +33,10 @@ final class ReceiptWriter {
         to(omsGroup).end();
     }
 
+    long lastId(int omsGroup) {
+        return to(omsGroup).lastId();
+    }
+
     private Writer begin(int omsGroup, long firstSequence, int count, long timeMs) {
         int rules = ruleBook.started();
         return Receipt.CODEC.write(

@@ -38,6 +38,7 @@ import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.SinceRules5;
 import io.kestrel.protocol.SinceRules6;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.machine.LostExchange;
 import io.kestrel.protocol.machine.Notice;
 import io.kestrel.replication.Image;
 import io.kestrel.stream.LogCommand;
@@ -475,6 +476,14 @@ public final class OmsMachine implements Machine {
         state.accounts.startGeneration(generation);
         sessions.brokers.onRestore();
         state.venue.noteRestored();
+    }
+
+    @Override
+    public void goOnAfter(LostExchange lost, long unsent, boolean lostReceipts) {
+        if (lostReceipts) {
+            receipts.passOver(lost.span().matchingGroup(), lost.sequence());
+        }
+        matching.goOnAfter(lost, unsent);
     }
 
     @Override

@@ -7,7 +7,10 @@ import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.machine.LostExchange;
+import io.kestrel.protocol.machine.MatchingCall;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -126,11 +129,58 @@ public final class Exchange {
             return Optional.empty();
         }
         delivered.put(link, block.last().id());
+        oms.receivedIds.put(stream, block.last().id());
         return Optional.of(block);
     }
 
     TestStream output(String stream) {
         return matchingStreams.computeIfAbsent(stream, unused -> new TestStream());
+    }
+
+    /** As a forced admission does, once all that was delivered is trimmed. Returns false, having changed nothing, if matching objects. */
+    boolean force(TestOms survivor) {
+        List<LostExchange> lost = new ArrayList<>();
+        for (int group = 1; group <= matchers.size(); group++) {
+            lost.addAll(judge(spanOf(survivor, group)));
+        }
+        if (lost.size() < matchers.size()) {
+            return false;
+        }
+        for (LostExchange each : lost) {
+            LostExchange.Span span = each.span();
+            long unsent = span.ordersTaken().id() - span.ordersHeld().id();
+            if (unsent > 0) {
+                survivor.stream(span.orders()).restartAfter(span.ordersTaken().id());
+            }
+            if (!span.isEmpty()) {
+                survivor.machine.goOnAfter(
+                        each,
+                        unsent,
+                        span.receiptsHeldId() < span.receiptsTrimmed().id());
+            }
+        }
+        survivor.machine.startEra(1_800_000_000, survivor.timeMs);
+        groups.set(survivor.group - 1, survivor);
+        return true;
+    }
+
+    LostExchange.Span spanOf(TestOms survivor, int matchingGroup) {
+        String orders = Streams.orders(survivor.group, matchingGroup);
+        String receipts = Streams.receipts(matchingGroup, survivor.group);
+        return new LostExchange.Span(
+                survivor.group,
+                matchingGroup,
+                survivor.stream(orders).last(),
+                new Position(delivered.getOrDefault(orders, 0L), 0),
+                survivor.receivedIds.getOrDefault(receipts, 0L),
+                new Position(delivered.getOrDefault(receipts + " to " + survivor.group, 0L), 0));
+    }
+
+    List<LostExchange> judge(LostExchange.Span span) {
+        return LostExchange.Verdict.CODEC
+                .decode(matcher(span.matchingGroup())
+                        .onQuery(MatchingCall.CODEC.encode(new MatchingCall.CanDoWithout(span))))
+                .dispensable();
     }
 
     public void drain() {

@@ -8,15 +8,18 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Phase;
+import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.machine.LostExchange;
 import io.kestrel.protocol.machine.MatchingCall;
-import io.kestrel.testkit.KnownBug;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first group's settings, when its survivor lacks the last changes. */
@@ -42,13 +45,9 @@ class LostSettingsTest {
         oms(1).machine.startEra(promoted ? 0 : 1_800_000_000, oms(1).timeMs);
         exchange.drain();
 
-        KnownBug.expectFailure("admin-4", "5 bps", () -> assertThat(fees(2)).isEqualTo(fees(1)));
-        // As setup does.
-        oms(2).apply(new OmsChange.CopySettings(oms(1).query(new OmsCall.GetSettings(0), OmsReply.SettingsPage.class)
-                .settings()));
         assertThat(fees(2)).isEqualTo(fees(1));
         assertThat(listings(2)).isEqualTo(listings(1));
-        assertThat(oms(2).venue().nextAuditNumber()).isEqualTo(history + 1);
+        assertThat(oms(2).venue().nextAuditNumber()).isEqualTo(history + 2);
         oms(1).apply(new OmsChange.SetFees(0, List.of(FEES)));
         exchange.drain();
         assertThat(fees(2)).isEqualTo(FEES);
@@ -56,53 +55,168 @@ class LostSettingsTest {
 
     @Test
     void aSoleGroupsSurvivorCanDoWithoutItsLastSettings() {
-        settingsLeaveMatchingAlone(1);
+        exchange = new Exchange(1, 2, 4);
+        oms(1).command(TestOms.NODE, new OmsCall.SetMemory(1L << 30, 0, 2, 1));
+        exchange.drain();
+        changeSettings();
+        assertThat(oms(1).venue().awaitingReceipt()).as("messages for matching").isZero();
     }
 
     @Test
     void soCanASurvivorOfTheFirstOfTwoGroups() {
-        KnownBug.expectFailure("admin-3", "messages for matching", () -> settingsLeaveMatchingAlone(2));
+        TestOms survivor = survivorAfter(1, LostSettingsTest::quote);
+        FeeRates kept = fees(1);
+        changeSettings();
+        exchange.drain();
+        assertThat(fees(2)).isEqualTo(FEES);
+
+        admit(survivor);
+
+        assertThat(List.of(fees(1), fees(2))).containsOnly(kept);
+        assertThat(listings(2)).isEqualTo(listings(1));
+        assertTheQuoteTrades();
     }
 
     @Test
-    void aSurvivorCanDoWithoutAHalt() {
+    void aSurvivorOfTheSecondGetsBackTheSettingsThatItHadBeenTold() {
+        TestOms survivor = survivorAfter(2, LostSettingsTest::quote);
+        changeSettings();
         exchange.drain();
-        assertNothingWentToMatching();
 
-        oms(1).apply(new OmsChange.SetTrading(0, TradingState.HALTED));
+        admit(survivor);
 
-        KnownBug.expectFailure("1.23", "messages for matching", this::assertNothingWentToMatching);
+        assertThat(fees(2)).isEqualTo(FEES);
+        assertThat(listings(2)).isEqualTo(listings(1));
+        assertTheQuoteTrades();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,0", "1,1", "2,0", "2,1"})
+    void aSurvivorCanDoWithoutAHaltWhichStaysInForce(int group, int instrument) {
+        TestOms survivor = survivorAfter(group, LostSettingsTest::quote);
+        oms(1).apply(new OmsChange.SetTrading(instrument, TradingState.HALTED));
+        exchange.drain();
+
+        admit(survivor);
+
+        assertThat(
+                        instrument == 0
+                                ? survivor.venue().state()
+                                : listings(group).get(0).state())
+                .isEqualTo(TradingState.HALTED);
+        survivor.apply(new OmsChange.SetTrading(instrument, TradingState.OPEN));
+        exchange.drain();
+        assertTheQuoteTrades();
+    }
+
+    @Test
+    void aSurvivorLearnsThatMatchingHasDroppedItsResume() {
+        TestOms survivor = survivorAfter(1, each -> {
+            quote(each);
+            each.groups.get(1).apply(new OmsChange.SetTrading(1, TradingState.HALTED));
+            each.match(each.groups.get(1), 1, Integer.MAX_VALUE);
+            each.groups.get(0).apply(new OmsChange.SetTrading(1, TradingState.OPEN));
+            each.deliver("receipts-1-1", each.groups.get(0), Integer.MAX_VALUE);
+        });
+        exchange.drain();
+
+        admit(survivor);
+
+        assertThat(listings(1).get(0).state()).isEqualTo(TradingState.HALTED);
     }
 
     @Test
     void aSurvivorCanDoWithoutALogonThatCancelsOnDisconnect() {
-        exchange = new Exchange(1, 2, 4);
-        TradingDesk desk = exchange.fundedDesk(1, 1_000, 0);
-        desk.buy(1, 10, 1);
+        TestOms survivor = survivorAfter(1, LostSettingsTest::quote);
+        oms(1).submit(batch ->
+                Submission.login(batch, 1, 2, 1, 1, Submission.TAKE_OVER | Submission.CANCEL_ON_DISCONNECT));
+        assertThat(oms(1).venue().awaitingReceipt()).isPositive();
         exchange.drain();
-        assertNothingWentToMatching();
 
-        desk.logIn(Submission.CANCEL_ON_DISCONNECT);
+        admit(survivor);
 
-        KnownBug.expectFailure("1.23", "messages for matching", this::assertNothingWentToMatching);
+        assertTheQuoteTrades();
     }
 
-    private void settingsLeaveMatchingAlone(int omsGroups) {
-        exchange = new Exchange(omsGroups, 2, 4);
-        oms(1).command(TestOms.NODE, new OmsCall.SetMemory(1L << 30, 0, 2, omsGroups));
+    @Test
+    void butNotWithoutAnOrderThatCameBeforeAHalt() {
+        TestOms survivor = survivorAfter(1, Exchange::drain);
+        quote(exchange);
+        oms(1).apply(new OmsChange.SetTrading(0, TradingState.HALTED));
         exchange.drain();
 
+        assertThat(exchange.force(survivor)).isFalse();
+    }
+
+    @Test
+    void norWithoutTheReceiptOfAnOrder() {
+        TestOms survivor = survivorAfter(1, each -> each.fundedDesk(1, 1_000, 0).buy(1, 10, 2));
+        exchange.drain();
+
+        assertThat(exchange.force(survivor)).isFalse();
+    }
+
+    @Test
+    void norWithoutAPhase() {
+        TestOms survivor = survivorAfter(1, Exchange::drain);
+        oms(1).apply(new OmsChange.SetPhase(1, Phase.AUCTION));
+        exchange.drain();
+
+        assertThat(exchange.force(survivor)).isFalse();
+    }
+
+    @Test
+    void norIfItsLogGivesOtherMessagesThanMatchingHad() {
+        TestOms survivor = survivorAfter(1, Exchange::drain);
+        changeSettings();
+        exchange.drain();
+        LostExchange.Span span = exchange.spanOf(survivor, 1);
+
+        assertThat(exchange.judge(span)).hasSize(1);
+        assertThat(exchange.judge(span.holding(new Position(span.ordersHeld().id(), 7))))
+                .isEmpty();
+    }
+
+    /** Takes the exchange through some history, and returns a replica of a group that gets nothing after that. */
+    private TestOms survivorAfter(int group, Consumer<Exchange> history) {
+        Exchange twin = new Exchange(2, 2, 4);
+        history.accept(exchange);
+        history.accept(twin);
+        return twin.groups.get(group - 1);
+    }
+
+    /** Account 1, of the first group, bids. Both matching groups know the second. */
+    private static void quote(Exchange venue) {
+        venue.fundedDesk(1, 1_000, 0).buy(1, 10, 2);
+        for (int group = 1; group <= 2; group++) {
+            venue.matcher(group).onCommand(MatchingCall.CODEC.encode(new MatchingCall.Meet(2)), 1);
+        }
+        venue.drain();
+    }
+
+    private void changeSettings() {
         oms(1).apply(new OmsChange.SetFees(0, List.of(FEES)));
         oms(1).apply(new OmsChange.SetLimits(0, 7, 9));
         oms(1).apply(new OmsChange.SetSizes(1, SIZES));
         oms(1).apply(new OmsChange.ReportTransfers(true));
-
-        assertNothingWentToMatching();
     }
 
-    /** A survivor is refused if it lacks a message that matching has. */
-    private void assertNothingWentToMatching() {
-        assertThat(oms(1).venue().awaitingReceipt()).as("messages for matching").isZero();
+    private void admit(TestOms survivor) {
+        assertThat(exchange.force(survivor)).as("admitted").isTrue();
+        exchange.drain();
+    }
+
+    private void assertTheQuoteTrades() {
+        exchange.fundedDesk(2, 1_000, Submission.TAKE_OVER).sell(1, 10, 2);
+        exchange.drain();
+        assertThat(oms(2).trades()).hasSize(1);
+        for (TestOms oms : exchange.groups) {
+            assertThat(List.of(
+                            oms.machine.openOrders(),
+                            oms.machine.strayResults(),
+                            oms.venue().awaitingReceipt()))
+                    .containsOnly(0L);
+        }
     }
 
     private FeeRates fees(int group) {

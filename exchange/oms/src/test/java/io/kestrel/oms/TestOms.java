@@ -48,6 +48,9 @@ public final class TestOms {
     /** How often the last input paused. */
     public int pauses;
 
+    /** By input stream, how much an {@link Exchange} has delivered. */
+    final Map<String, Long> receivedIds = new TreeMap<>();
+
     private Map<String, TestStream> streams = new TreeMap<>();
     private long reportsRead;
     private @Nullable Snapshot snapshot;

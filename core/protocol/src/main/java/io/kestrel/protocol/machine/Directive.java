@@ -47,7 +47,8 @@ public sealed interface Directive {
      * The same for a state that its sender had before matching could know of it. It always applies, but eases nothing.
      *
      * @param settings from the first order-management group, for matching to keep and to tell the others. They ride on a question,
-     *     which a group under older rules answers all the same. A question about the venue that has none is told all that are kept
+     *     which a group under older rules answers all the same. A question about the venue that has none is told all that are kept,
+     *     and every state
      */
     @Tag(1 << 3 | TAG_BITS)
     record Restrict(

@@ -4,7 +4,7 @@ import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Tag;
 import java.util.List;
 
-/** What a matching group's leader puts into its own log. No caller may send one. */
+/** What a matching group's leader puts into its own log, and one query. No caller may send another. */
 public sealed interface MatchingCall {
     Codec<MatchingCall> CODEC = Codec.of(MatchingCall.class);
 
@@ -22,4 +22,8 @@ public sealed interface MatchingCall {
     /** Brings the log's time to a group without orders coming in, so that those with an expiry end. */
     @Tag(124)
     record Expire() implements MatchingCall {}
+
+    /** An operator's query before a forced admission. It is answered with a {@link LostExchange.Verdict}. */
+    @Tag(125)
+    record CanDoWithout(LostExchange.Span span) implements MatchingCall {}
 }

@@ -9,6 +9,7 @@ import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Writer;
+import io.kestrel.protocol.machine.LostExchange;
 import io.kestrel.replication.Image;
 import io.kestrel.stream.Bookmarks;
 import io.kestrel.stream.Inlet;
@@ -85,6 +86,9 @@ final class Interpreter {
         } else if (command instanceof LogCommand.StartEra start) {
             start.published().forEach(this::goOnFrom);
             machine.startEra(start.era(), timeMs);
+        } else if (command instanceof LogCommand.GoOnAfter gap) {
+            stream = gap.lost().span().receipts();
+            goOnAfter(gap.lost());
         } else if (command instanceof LogCommand.StartGeneration start) {
             if (isBlank()) {
                 Position first = Generations.founding(start.generation());
@@ -235,6 +239,27 @@ final class Interpreter {
         PendingOutput output = outputs.named(published.name());
         if (output.lastId() < published.tail().id()) {
             output.skipTo(published.tail());
+        }
+    }
+
+    /** Nothing is known of the messages before the span, so a log that lacks those stays as it is. */
+    private void goOnAfter(LostExchange lost) {
+        LostExchange.Span span = lost.span();
+        PendingOutput orders = outputs.named(span.orders());
+        Inlet receipts = open(span.receipts());
+        if (orders.lastId()
+                        < Math.min(span.ordersHeld().id(), span.ordersTaken().id())
+                || receipts.tail().id()
+                        < Math.min(span.receiptsHeldId(), span.receiptsTrimmed().id())) {
+            return;
+        }
+        long unsent = Math.max(0, span.ordersTaken().id() - orders.lastId());
+        if (unsent > 0) {
+            orders.skipTo(span.ordersTaken());
+        }
+        boolean lostReceipts = receipts.skipTo(span.receiptsTrimmed());
+        if (unsent > 0 || lostReceipts) {
+            machine.goOnAfter(lost, unsent, lostReceipts);
         }
     }
 

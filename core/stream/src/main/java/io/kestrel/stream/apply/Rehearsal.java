@@ -9,6 +9,7 @@ import io.kestrel.platform.Worker;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Since;
 import io.kestrel.replication.StateMachine;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outboxes;
@@ -29,8 +30,11 @@ import java.util.random.RandomGenerator;
  * that write nothing, so the node itself stays as it was.
  */
 public final class Rehearsal {
-    /** Where the log leads, and those of the given tails at which it has other messages. */
-    public record Findings(Positions positions, List<NodeStatus.Input> contradicted) {
+    /** Where the log leads, and those of the given tails at which it has other messages. {@code rules} is the version that it starts. */
+    public record Findings(
+            Positions positions,
+            List<NodeStatus.Input> contradicted,
+            @Since(6) int rules) {
         public static final Codec<Findings> CODEC = Codec.of(Findings.class);
     }
 
@@ -68,7 +72,7 @@ public final class Rehearsal {
             log.into(adapter);
             // The last entry may have paused, and written more since it was reported.
             rehearsal.unreached.removeIf(rehearsal::compare);
-            return new Findings(adapter.positions(), rehearsal.contradicted);
+            return new Findings(adapter.positions(), rehearsal.contradicted, adapter.startedRules());
         } finally {
             adapter.machine().discard();
         }

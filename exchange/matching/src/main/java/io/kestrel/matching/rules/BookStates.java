@@ -65,6 +65,13 @@ public final class BookStates {
         return rows.size() > 0;
     }
 
+    /** Those that have ever been given a state. */
+    public IntStream instruments() {
+        return IntStream.rangeClosed(1, rows.size())
+                .map(row -> (int) rows.key1(row))
+                .filter(instrument -> instrument != 0);
+    }
+
     /** The instruments whose last change came from another group. */
     public IntStream setByOthers(int omsGroup) {
         return IntStream.rangeClosed(1, rows.size())

@@ -83,6 +83,11 @@ public final class Receipts {
         return receiptedThrough.get(group);
     }
 
+    /** For lost receipts, which answered no request. */
+    public void passOver(int group, long throughSequence) {
+        receiptedThrough.set(group, throughSequence);
+    }
+
     TradeDates datesOf(int group) {
         return matching.datesOf(group);
     }

@@ -8,6 +8,7 @@ import io.kestrel.oms.tables.Accounts;
 import io.kestrel.oms.tables.FeeSchedules;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OpenOrders;
+import io.kestrel.oms.tables.SentRequests;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Reader;
@@ -16,6 +17,7 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.machine.Directive;
+import io.kestrel.protocol.machine.LostExchange;
 import io.kestrel.protocol.machine.Receipt;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
@@ -196,10 +198,26 @@ public final class MatchingLink {
     }
 
     public void direct(int group, Directive directive) {
-        Outbox outbox = requireNonNull(orders[group]);
+        // After a forced admission, it may go to a group whose only listing has been lost.
+        Outbox outbox = outboxes.named(Streams.orders(omsGroup, group));
         Directive.CODEC.write(directive, outbox.begin(), state.venue.rulesVersion());
         outbox.end();
         state.sent.add(group, Pool.NONE, 0);
+    }
+
+    /** Counts lost directives as sent, and those that lost receipts answered as acknowledged. */
+    public void goOnAfter(LostExchange lost, long unsent) {
+        int group = lost.span().matchingGroup();
+        SentRequests sent = state.sent;
+        sent.open(group);
+        for (long added = 0; added < unsent; added++) {
+            sent.add(group, Pool.NONE, 0);
+        }
+        long unanswered = outboxes.named(Streams.orders(omsGroup, group)).lastId() - lost.answeredId();
+        while (sent.waiting(group) > Math.max(0, unanswered)) {
+            sent.answer(group, 1, lost.sequence());
+        }
+        states.onLostAnswers(group, unsent);
     }
 
     /** Makes sure that there is an orders stream for each matching group that has an instrument. */

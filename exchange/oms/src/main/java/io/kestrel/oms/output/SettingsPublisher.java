@@ -35,8 +35,7 @@ public final class SettingsPublisher {
             return;
         }
         renumber(instrument);
-        // A survivor that lacks a message to matching is refused. A group that is added later gets the settings from
-        // setup.
+        // A group that is added later gets the settings from setup.
         if (!state.peers.isAlone()) {
             for (int group : venue.matchingGroupsOf(instrument)) {
                 states.publish(group, settings.of(instrument));
@@ -44,14 +43,11 @@ public final class SettingsPublisher {
         }
     }
 
-    /**
-     * A command may have given other groups changes that this one has lost, so all its settings become newer than theirs. They go back by
-     * command too: a message to matching would have the next survivor refused.
-     */
+    /** Other groups may have changes that this one has lost, so all its settings become newer than theirs. */
     public void onRecovery() {
         if (decides()) {
-            renumber(0);
-            venue.listed.after(0).forEach(this::renumber);
+            onChanged(0);
+            venue.listed.after(0).forEach(this::onChanged);
         }
     }
 

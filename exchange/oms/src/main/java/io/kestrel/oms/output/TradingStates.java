@@ -150,9 +150,22 @@ public final class TradingStates {
         }
     }
 
-    /** Has a group send a receipt, which shows its rules. */
+    /** Has a group send a receipt, which shows its rules. Under the sixth, it also tells every state and setting. */
     void greet(int group) {
         matching.direct(group, new Directive.Restrict(0, TradingState.OPEN, nextPlace(group)));
+    }
+
+    /** Asks for all that a group may have told lost entries, which had sent it {@code unsent} more directives. */
+    void onLostAnswers(int group, long unsent) {
+        timesAsked.add(group, unsent);
+        for (int row = 1; row <= cache.size(); row++) {
+            int instrument = (int) cache.key1(row);
+            if (cache.key2(row) == group && isAsking(instrument, group)) {
+                long place = note(instrument, STATES[(int) cache.get(row, STATE)], group);
+                matching.direct(group, new Directive.Restrict(instrument, TradingState.OPEN, place));
+            }
+        }
+        greet(group);
     }
 
     private void passOnIfAnswered() {

@@ -4,7 +4,10 @@ import io.kestrel.platform.Disk;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Worker;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Since;
+import io.kestrel.protocol.machine.LostExchange;
 import io.kestrel.replication.log.Envelope;
 import io.kestrel.replication.raft.Handovers;
 import io.kestrel.stream.LogCommand;
@@ -33,14 +36,15 @@ public final class Preparation {
             long term,
             List<NodeStatus.Input> published,
             List<Identity> publishedBy,
-            List<LogCommand.Revoke> revocations) {}
+            List<LogCommand.Revoke> revocations,
+            @Since(6) List<LostExchange> exchanges) {}
 
     private static final Envelope<Stored> ENVELOPE = new Envelope<>(Stored.class);
 
     private final Platform platform;
     private final Disk disk;
     private final Handovers handovers;
-    private Stored stored = new Stored(INCOMPLETE, List.of(), List.of(), List.of());
+    private Stored stored = new Stored(INCOMPLETE, List.of(), List.of(), List.of(), List.of());
     private @Nullable Worker worker;
 
     /** A damaged or unreadable file counts as none, so the node is then not the first to lead. */
@@ -63,17 +67,19 @@ public final class Preparation {
 
     /** A node without a leader takes the parts from a key whose revocation it has missed. {@code revoked} may be costly. */
     void dropWhatIsFrom(Supplier<Set<Identity>> revoked) {
-        if (stored.published.isEmpty() && stored.revocations.isEmpty()) {
+        if (stored.published.isEmpty() && stored.revocations.isEmpty() && stored.exchanges.isEmpty()) {
             return;
         }
         Set<Identity> keys = revoked.get();
+        boolean untrusted = stored.publishedBy.stream().anyMatch(keys::contains);
         stored = new Stored(
                 stored.term,
-                stored.publishedBy.stream().anyMatch(keys::contains) ? List.of() : stored.published,
+                untrusted ? List.of() : stored.published,
                 stored.publishedBy,
                 stored.revocations.stream()
                         .filter(revoke -> !keys.contains(revoke.by()))
-                        .toList());
+                        .toList(),
+                untrusted ? List.of() : stored.exchanges);
     }
 
     /** The tails from which the group's output goes on, if it is behind them. */
@@ -81,13 +87,17 @@ public final class Preparation {
         return stored.published;
     }
 
+    List<LostExchange> exchanges() {
+        return stored.exchanges;
+    }
+
     List<LogCommand.Revoke> revocations() {
         return stored.revocations;
     }
 
     /** The first part, which only order management may need. */
-    public void goOnFrom(Identity by, List<NodeStatus.Input> tails, Runnable durable) {
-        store(new Stored(stored.term, tails, List.of(by), stored.revocations), durable);
+    public void goOnFrom(Identity by, NodeMessage.GoOnFrom given, Runnable durable) {
+        store(new Stored(stored.term, given.published(), List.of(by), stored.revocations, given.exchanges()), durable);
     }
 
     /** The last part. An earlier admission may have seen keys that this one has not. */
@@ -97,7 +107,7 @@ public final class Preparation {
                         keys.stream().map(key -> new LogCommand.Revoke(by, key)), stored.revocations.stream())
                 .filter(revoke -> Identity.isSubject(revoke.key().subject()) && seen.add(revoke.key()))
                 .toList();
-        store(new Stored(term, stored.published, stored.publishedBy, all), () -> {
+        store(new Stored(term, stored.published, stored.publishedBy, all, stored.exchanges), () -> {
             handovers.setPreparedIn(term);
             durable.run();
         });

@@ -125,6 +125,7 @@ public final class Upkeep {
             // The group is new or comes from 0.1.0, so all its members start on this release.
             proposer.propose(new LogCommand.StartRules(rules.known()), applied -> {});
         }
+        preparation.exchanges().forEach(lost -> proposer.propose(new LogCommand.GoOnAfter(lost), applied -> {}));
         proposer.propose(new LogCommand.StartEra(Eras.of(replica.term()), preparation.published()), applied -> {});
         preparation.revocations().forEach(this::revokeIfLost);
     }

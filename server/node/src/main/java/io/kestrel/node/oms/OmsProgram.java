@@ -99,9 +99,12 @@ public final class OmsProgram implements Program {
                 && subscribe.stream().equals(Streams.reports(number))) {
             node.feeds().onSubscribe(session, subscribe);
         } else if (message instanceof NodeMessage.GoOnFrom given
-                && given.published().stream().allMatch(tail -> tail.name().equals(Streams.changes(number)))) {
+                && given.published().stream().allMatch(tail -> tail.name().equals(Streams.changes(number)))
+                && given.exchanges().stream()
+                        .allMatch(lost -> lost.span()
+                                .isPossibleFor(number, routes.config().groups("matching")))) {
             Runnable done = () -> session.send(new NodeMessage.Reply(given.call(), Upkeep.NOTHING));
-            node.preparation().goOnFrom(session.link.identity(), given.published(), done);
+            node.preparation().goOnFrom(session.link.identity(), given, done);
         } else {
             return false;
         }

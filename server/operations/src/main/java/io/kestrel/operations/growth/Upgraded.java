@@ -8,6 +8,7 @@ import io.kestrel.protocol.Rules;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Refuses what is not safe in the middle of an upgrade from 0.4.0. */
 public final class Upgraded {
@@ -18,13 +19,22 @@ public final class Upgraded {
 
     public static void require(Cluster cluster, Collection<String> groups, String reason) throws IOException {
         for (String group : groups) {
-            new Maintenance(cluster, line -> {}).askLeader(group, leader -> {
-                Rules rules = Rules.CODEC.decode(leader.control(NodeMessage.GetRules::new, CALL));
-                if (rules.started() < RULES) {
-                    throw new KestrelException(
-                            group + " has not started this release's rules. Upgrade every node first, since " + reason);
-                }
-            });
+            if (rulesOf(cluster, group) < RULES) {
+                throw new KestrelException(
+                        group + " has not started this release's rules. Upgrade every node first, since " + reason);
+            }
         }
+    }
+
+    /** The version that a group has started. */
+    public static int rulesOf(Cluster cluster, String group) throws IOException {
+        AtomicInteger started = new AtomicInteger();
+        new Maintenance(cluster, line -> {})
+                .askLeader(
+                        group,
+                        leader -> started.set(Rules.CODEC
+                                .decode(leader.control(NodeMessage.GetRules::new, CALL))
+                                .started()));
+        return started.get();
     }
 }

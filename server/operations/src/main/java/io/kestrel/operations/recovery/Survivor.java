@@ -47,6 +47,8 @@ public final class Survivor {
     /** The tail of the group's changes, if they were published further than the member has them. */
     private List<NodeStatus.Input> givenUp = List.of();
 
+    private LostExchanges exchanges;
+
     /** The keys that the rest of the cluster knows to be revoked. */
     private final Set<Identity> revoked = new LinkedHashSet<>();
 
@@ -56,6 +58,7 @@ public final class Survivor {
         this.group = cluster.config().node(name).group();
         this.wiring = new Wiring(cluster.config());
         this.report = report;
+        exchanges = new LostExchanges(cluster, List.of());
     }
 
     public void admit() throws IOException {
@@ -82,14 +85,17 @@ public final class Survivor {
         if (status == null) {
             return false;
         }
-        boolean agrees = status.lastIndex() == 0
-                || tails().isEmpty()
-                || rehearse(cluster, member.name(), tails()).contradicted().isEmpty();
+        boolean agrees =
+                status.lastIndex() == 0 || tails().isEmpty() || agrees(rehearse(cluster, member.name(), tails()));
         if (!agrees) {
             report.accept(member.name() + " will not lead: its log gives other messages than were published."
                     + " If no leader is elected, stop it and empty its folder");
         }
         return agrees;
+    }
+
+    private boolean agrees(Rehearsal.Findings member) {
+        return member.contradicted().isEmpty() && !exchanges.areContradictedBy(member.positions());
     }
 
     /** Says what the member is seen to lack and what cannot be known, and throws if it may not be admitted. Changes nothing. */
@@ -111,6 +117,9 @@ public final class Survivor {
                 lostChanges(own).forEach(change -> report.accept("WILL BE LOST: " + change));
                 if (!revoked.isEmpty()) {
                     report.accept("The keys that these revoked stay revoked.");
+                }
+                if (!exchanges.all().isEmpty()) {
+                    report.accept("Trading states stay as matching has them, even those that a lost change has set.");
                 }
                 describeUnseenLoss(status, own);
             }
@@ -135,8 +144,8 @@ public final class Survivor {
 
     private void prepare(String member) {
         NodeClient node = cluster.node(member);
-        if (!givenUp.isEmpty()) {
-            node.control(call -> new NodeMessage.GoOnFrom(call, givenUp), CALL);
+        if (!givenUp.isEmpty() || !exchanges.all().isEmpty()) {
+            node.control(call -> new NodeMessage.GoOnFrom(call, givenUp, exchanges.all()), CALL);
         }
         node.control(call -> new NodeMessage.KeepRevoked(call, List.copyOf(revoked)), CALL);
     }
@@ -240,12 +249,15 @@ public final class Survivor {
     private Positions requireNothingMissing() throws IOException {
         Rehearsal.Findings own = rehearse(cluster, name, tails());
         requireEveryGroupInTheFile(own.positions());
+        if (Streams.kind(group).equals("oms")) {
+            exchanges = LostExchanges.find(cluster, Streams.source(group), own, others);
+        }
         List<String> missing = new ArrayList<>();
         others.forEach((other, theirs) -> {
             for (String stream : wiring.outputsOf(group)) {
                 long producedId = own.positions().output(stream).last().id();
                 long receivedId = theirs.received(stream).id();
-                if (receivedId > producedId && !Streams.kind(stream).equals("changes")) {
+                if (receivedId > producedId && !Streams.kind(stream).equals("changes") && !exchanges.cover(stream)) {
                     missing.add(stream + ": " + Wiring.range(producedId, receivedId) + ", which " + other
                             + " has received");
                 }
@@ -253,7 +265,7 @@ public final class Survivor {
             for (String stream : wiring.inputsOf(group)) {
                 long receivedId = own.positions().received(stream).id();
                 long trimmedId = theirs.output(stream).trimmed().id();
-                if (trimmedId > receivedId) {
+                if (trimmedId > receivedId && !exchanges.cover(stream)) {
                     missing.add(
                             stream + ": " + Wiring.range(receivedId, trimmedId) + ", which " + other + " has trimmed");
                 }
