@@ -143,6 +143,10 @@ public final class OmsMachine implements Machine {
         return state.sent.lastAnswered(matchingGroup);
     }
 
+    public long lastClosingMs() {
+        return closings.lastMs();
+    }
+
     public TradeDates datesOf(int matchingGroup) {
         return matching.datesOf(matchingGroup);
     }

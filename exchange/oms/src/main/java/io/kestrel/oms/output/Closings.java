@@ -53,6 +53,11 @@ public final class Closings {
         return changes.ends();
     }
 
+    /** The whole second of the last closing, in milliseconds. */
+    public long lastMs() {
+        return 1_000 * lastSecond.get(0);
+    }
+
     private void markSettled(long timeMs) {
         for (int group = 1; group <= Instrument.MAX_MATCHING_GROUP; group++) {
             long resultId = settledThrough.applyAsLong(group);
