@@ -8,6 +8,8 @@ import io.kestrel.simulator.world.World;
 import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The only member that could confirm a leader's state needs that leader's snapshot first. */
 class UnconfirmedSnapshotTest {
@@ -39,28 +41,39 @@ class UnconfirmedSnapshotTest {
     }
 
     @Test
-    void soDoesOneThatMustBeReplaced() {
+    void soDoesOneWithAFlippedBit() {
         killTheOtherBeforeItsDigest();
         leader.host().disk().flipBit("snapshot");
 
         away.host().start();
 
-        scenario.awaitLog(away, "the fetched copy is bad");
-        KnownBug.expectFailure(
-                "agree-1", SERVES, () -> assertThat(aLeaderServes()).as(SERVES).isTrue());
-        // The third member ends the wait, and nothing is lost.
+        assertThat(aLeaderServes()).as(SERVES).isTrue();
+        scenario.awaitLog(leader, "is damaged, and will be replaced");
         scenario.healAndAudit();
+        scenario.forgetHistory();
+        leader.host().crash();
+        scenario.healAndAudit();
+        assertThat(scenario.logOf(leader)).noneMatch(line -> line.contains("damaged"));
     }
 
     @Test
-    void aCopyOfADivergedStateDoesNotConfirmIt() {
-        DivergenceTest.inventMoney(leader);
+    void aSnapshotThatIsPastMendingWaitsForTheThirdMemberAndSaysSo() {
         killTheOtherBeforeItsDigest();
-        leader.host().disk().flipBit("snapshot");
+        leader.host().disk().erase("snapshot");
 
         away.host().start();
 
-        scenario.awaitLog(away, "the fetched copy is bad");
+        assertThat(aLeaderServes()).as(SERVES).isFalse();
+        assertThat(scenario.statusOf(leader).waitingFor()).contains("do not restart this node");
+        scenario.healAndAudit();
+    }
+
+    @ParameterizedTest @ValueSource(booleans = {false, true}) void aCopyOfADivergedStateDoesNotConfirmIt(boolean pastMending) { DivergenceTest.inventMoney(leader); killTheOtherBeforeItsDigest(); 
+if (pastMending) { leader.host().disk().erase("snapshot"); } else { leader.host().disk().flipBit("snapshot"); }
+
+        away.host().start();
+
+        scenario.awaitLog(leader, "is damaged");
         assertThat(aLeaderServes()).as(SERVES).isFalse();
     }
 

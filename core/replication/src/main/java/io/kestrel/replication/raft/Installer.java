@@ -145,9 +145,7 @@ final class Installer {
             onPiece(link, piece);
         } else if (message instanceof PeerMessage.FetchSnapshot fetch) {
             snapshots.read(fetch.id(), fetch.offset(), bytes -> {
-                if (bytes.isEmpty()) {
-                    replaceIfValid(fetch.id());
-                }
+                replaceIfDamaged();
                 peers.reply(
                         link,
                         new PeerMessage.SnapshotPiece(
@@ -157,12 +155,12 @@ final class Installer {
                                 bytes.orElseGet(() -> new UnsafeBuffer(new byte[0]))));
             });
         } else if (message instanceof PeerMessage.SnapshotBad bad) {
-            replaceIfValid(bad.id());
+            snapshots.onDamage(bad.id());
+replaceIfDamaged();
         }
     }
 
-    private void replaceIfValid(long snapshotId) {
-        if (snapshotId == snapshots.valid().id() && !snapshots.isBusy()) {
+    private void replaceIfDamaged() { if (snapshots.isDamaged() && !snapshots.isBusy()) {
             compactor.requestSnapshot();
         }
     }

@@ -53,6 +53,9 @@ record StatusReport(Replica replica) {
         if (leader.isEmpty() && replica.candidacy.isUnprepared()) {
             return "a leader that force-admission has prepared; if none is elected, force this node's admission";
         }
+        if (replica.history.snapshots.isDamaged() && !replica.isLeading() && !replica.isFollowing()) {
+            return "a current member to confirm its state. Its snapshot is damaged, so do not restart this node";
+        }
         if (replica.agreement.isDisputed()) {
             return "a majority to settle whose state has diverged";
         }

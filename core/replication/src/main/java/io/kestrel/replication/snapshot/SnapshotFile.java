@@ -10,6 +10,7 @@ import io.kestrel.replication.log.ForeignDataException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -40,10 +41,10 @@ public final class SnapshotFile {
         return HEAD.seal(snapshot);
     }
 
-    /** Reads a file into the state machine, which keeps its old state if this throws. */
-    static Snapshot restore(Disk disk, String name, ReplicaSettings settings, StateMachine machine) throws IOException {
+    /** Reads a file into the state machine, which keeps its old state if this throws. {@code seen} is shown all its bytes. */
+    static Snapshot restore(Disk disk, String name, ReplicaSettings settings, StateMachine machine, Consumer<ByteBuffer> seen) throws IOException {
         try (Disk.File file = disk.open(name)) {
-            Opened opened = open(file);
+            Opened opened = open(file, seen);
             ForeignDataException.check(opened.head.owner(), settings.groupStamp());
             machine.restore(opened.image);
             return opened.head;
@@ -73,7 +74,11 @@ public final class SnapshotFile {
     public record Opened(Snapshot head, InputStream image) {}
 
     public static Opened open(Disk.File file) throws IOException {
-        Chunks chunks = new Chunks(file);
+        return open(file, bytes -> {});
+    }
+
+    private static Opened open(Disk.File file, Consumer<ByteBuffer> seen) throws IOException {
+        Chunks chunks = new Chunks(file, seen);
         chunks.next();
         Snapshot head = HEAD.open(new UnsafeBuffer(chunks.chunk, 0, chunks.chunk.limit()), 0);
         if (head == null) {
@@ -117,11 +122,13 @@ public final class SnapshotFile {
 
     private static final class Chunks extends InputStream {
         private final Disk.File file;
+private final Consumer<ByteBuffer> seen;
         private final ByteBuffer chunk;
         private long position;
         private int checksum;
 
-        Chunks(Disk.File file) throws IOException {
+        Chunks(Disk.File file, Consumer<ByteBuffer> seen) throws IOException {
+this.seen = seen;
             this.file = file;
             this.chunk = ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, file.size()));
         }
@@ -139,7 +146,8 @@ public final class SnapshotFile {
             if (chunk.hasRemaining() || checksum != prefix.getInt(Integer.BYTES) || earlyEnd) {
                 throw new DamagedException(position);
             }
-            chunk.flip();
+            seen.accept(prefix.flip());
+seen.accept(chunk.flip());
             position += PREFIX_BYTES + length;
         }
 

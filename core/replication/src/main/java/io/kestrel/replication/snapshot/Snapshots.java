@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * output up to it is on disk.
  */
 public final class Snapshots {
+private record Piece(Optional<DirectBuffer> bytes, boolean sound) {
+static final Piece ABSENT = new Piece(Optional.empty(), false);
+}
+
     private final Platform platform;
     private final ReplicaSettings settings;
     private final Disk disk;
@@ -31,7 +35,8 @@ public final class Snapshots {
     private final StateMachine machine;
     private Snapshot valid = Snapshot.NONE;
     private long validBytes;
-    private boolean readingImage;
+    private boolean damaged;
+private boolean readingImage;
     private WritePace pace;
     private long restedNs;
     private @Nullable Runnable nextChunk;
@@ -41,6 +46,9 @@ public final class Snapshots {
 
     /** The ID of the file under the valid name. Used only by the worker. */
     private long idOnDisk;
+
+/** Of that file. Used only by the worker. */
+private Parity parityOnDisk = new Parity();
 
     /** Used only by the worker. */
     private Disk.@Nullable Appender partialFile;
@@ -55,7 +63,7 @@ public final class Snapshots {
         this.restedNs = platform.nanoTime();
         if (disk.list().contains(SnapshotFile.VALID)) {
             try {
-                valid = SnapshotFile.restore(disk, SnapshotFile.VALID, settings, machine);
+                valid = SnapshotFile.restore(disk, SnapshotFile.VALID, settings, machine, parityOnDisk::add);
                 idOnDisk = valid.id();
                 try (Disk.File file = disk.open(SnapshotFile.VALID)) {
                     validBytes = file.size();
@@ -87,7 +95,7 @@ public final class Snapshots {
             target.reset();
             return valid;
         }
-        return SnapshotFile.restore(disk, SnapshotFile.VALID, settings, target);
+        return SnapshotFile.restore(disk, SnapshotFile.VALID, settings, target, bytes -> {});
     }
 
     public boolean isBusy() {
@@ -189,23 +197,38 @@ public final class Snapshots {
         }
     }
 
-    /** Reads a piece of the valid snapshot. The piece is empty at the end, and absent if that snapshot is gone or unreadable. */
+    /** Whether the valid snapshot's file has been found bad, so that a restart would lose this node's state. */
+    public boolean isDamaged() {
+        return damaged;
+    }
+
+    public void onDamage(long id) {
+        if (id == valid.id() && !damaged) {
+            damaged = true;
+            platform.log("the snapshot at " + valid.index() + " is damaged, and will be replaced");
+        }
+    }
+
+    /** Reads a piece of the valid snapshot. The piece is empty at the end, and absent if that snapshot is gone or past mending. */
     public void read(long id, long offset, Consumer<Optional<DirectBuffer>> done) {
-        worker.call(
-                () -> {
-                    if (id != idOnDisk || !disk.list().contains(SnapshotFile.VALID)) {
-                        return Optional.empty();
-                    }
-                    try (Disk.File file = disk.open(SnapshotFile.VALID)) {
-                        ByteBuffer piece = ByteBuffer.allocate(
-                                (int) Math.max(0, Math.min(SnapshotFile.CHUNK_BYTES, file.size() - offset)));
-                        SnapshotFile.read(file, offset, piece);
-                        return Optional.<DirectBuffer>of(new UnsafeBuffer(piece, 0, piece.position()));
-                    } catch (SnapshotFile.DamagedException e) {
-                        return Optional.empty();
-                    }
-                },
-                done);
+        worker.call(() -> readPiece(id, offset), piece -> {
+            if (!piece.sound) {
+                onDamage(id);
+            }
+            done.accept(piece.bytes);
+        });
+    }
+
+    private Piece readPiece(long id, long offset) throws IOException {
+        if (id != idOnDisk || !disk.list().contains(SnapshotFile.VALID)) {
+            return Piece.ABSENT;
+        }
+        try (Disk.File file = disk.open(SnapshotFile.VALID)) {
+            DirectBuffer bytes = parityOnDisk.read(file, offset, SnapshotFile.CHUNK_BYTES);
+            return new Piece(Optional.of(bytes), !parityOnDisk.hasFoundDamage());
+        } catch (SnapshotFile.DamagedException e) {
+            return Piece.ABSENT;
+        }
     }
 
     /** Sets the valid snapshot aside, so that a restart cannot bring back a state that has diverged. */
@@ -223,7 +246,8 @@ public final class Snapshots {
 
     /** A snapshot on its way to the disk. Once it is cancelled, its callbacks stop. */
     public final class Partial {
-        private long size;
+        private final Parity parity = new Parity();
+private long size;
 
         public long size() {
             return size;
@@ -231,7 +255,10 @@ public final class Snapshots {
 
         public void append(ByteBuffer bytes, Runnable done) {
             size += bytes.remaining();
-            worker.run(() -> requireNonNull(partialFile).append(bytes), ifCurrent(done));
+            worker.run(() -> {
+parity.add(bytes);
+requireNonNull(partialFile).append(bytes);
+}, ifCurrent(done));
         }
 
         /** Syncs the file, which is then whole. */
@@ -247,7 +274,7 @@ public final class Snapshots {
         }
 
         public Snapshot restore() throws IOException {
-            return SnapshotFile.restore(disk, SnapshotFile.PARTIAL, settings, machine);
+            return SnapshotFile.restore(disk, SnapshotFile.PARTIAL, settings, machine, bytes -> {});
         }
 
         public void validate(Snapshot snapshot, Runnable done) {
@@ -258,10 +285,12 @@ public final class Snapshots {
                                 disk.rename(SnapshotFile.PARTIAL, SnapshotFile.VALID);
                                 disk.syncFolder();
                                 idOnDisk = snapshot.id();
+parityOnDisk = parity;
                             },
                             () -> {
                                 valid = snapshot;
                                 validBytes = size;
+damaged = false;
                                 ifCurrent(() -> {
                                             owner = null;
                                             done.run();
