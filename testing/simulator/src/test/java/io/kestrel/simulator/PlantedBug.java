@@ -112,7 +112,10 @@ enum PlantedBug {
             "pre && !awaitsReplay()",
             "pre",
             () -> new ReplayTest().theElectionWaitsForAFollowersReplayAndOutputFollowsItAtOnce(false)),
-    LOGGED_DIGESTS_IGNORED(
+    ELECTED_BESIDE_A_VOTER_THAT_LAGS(
+"replication/raft/Candidate", "tutor.examine(from, vote) ||", "",
+() -> new ReplayTest().theElectionAlsoWaitsForAVoterThatLacksMuchOfTheLog(false, false)),
+LOGGED_DIGESTS_IGNORED(
             "replication/digest/Agreement",
             "disputedIndex = Math.max(disputedIndex, logged.index);",
             "",

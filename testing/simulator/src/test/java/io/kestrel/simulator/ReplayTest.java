@@ -7,6 +7,7 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
 import io.kestrel.replication.raft.PeerMessage;
 import io.kestrel.simulator.exchange.ExchangeSize;
+import io.kestrel.simulator.exchange.Group;
 import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.fault.Silence;
 import io.kestrel.simulator.world.SimDisk;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member has seconds of log to replay, because its processor is slow and no snapshot was ever due by size. */
@@ -59,6 +61,35 @@ class ReplayTest {
 
         assertThat(isReplaying(replaying)).isTrue();
         assertThat(replaying.hasRole("recovering")).isEqualTo(rebooted);
+        finish();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void theElectionAlsoWaitsForAVoterThatLacksMuchOfTheLog(boolean needsSnapshot, boolean byAll) {
+        scenario.snapshot(replaying);
+        replaying.host().crash();
+        if (needsSnapshot) {
+            scenario.trade(6_500);
+            List.of(leader, current).forEach(scenario::snapshot);
+        }
+        scenario.trade(6_500);
+        scenario.trade(6_500);
+        List.of(leader.host(), current.host()).forEach(byAll ? SimHost::cutPower : SimHost::crash);
+        if (byAll) {
+            scenario.replaceDisk(leader, SimDisk.Backup.EMPTY);
+            leader.host().setStepNs(SLOW_STEP_NS);
+            leader.host().start();
+        }
+        scenario.forgetHistory();
+        replaying.host().setStepNs(SLOW_STEP_NS);
+        List.of(current.host(), replaying.host()).forEach(SimHost::start);
+
+        Group group = scenario.group("oms-1");
+        assertThat(scenario.world.runUntil(() -> group.replicas().stream().anyMatch(this::wasElected), 60 * World.SECONDS)).isTrue();
+
+        assertThat(scenario.world.runUntil(() -> group.leader().isPresent(), World.SECONDS)).as("the winner serves").isTrue();
+        assertThat(scenario.logOf(replaying).stream().anyMatch(line -> line.startsWith("installed a snapshot"))).isEqualTo(needsSnapshot);
         finish();
     }
 

@@ -152,6 +152,11 @@ final class Applier {
         return cost.estimateNs(log.bytesAfter(index)) > FAR_BEHIND_NS;
     }
 
+    /** About how much log it can have left to apply without being far behind. */
+    long quickBytes() {
+        return cost.estimateBytes(FAR_BEHIND_NS);
+    }
+
     /** About how long the committed entries would take to apply. */
     long committedBacklogNs() {
         return cost.estimateNs(committedBytes());

@@ -91,6 +91,10 @@ final class Candidacy {
         return applier.committedBacklogNs() > settings.electionTimeoutNs() / 2;
     }
 
+    PeerMessage.Pupil asPupil() {
+        return new PeerMessage.Pupil(history.commitIndex(),  installer.restoredIndex() > 0);
+    }
+
     /** A node replays first, so that once elected it serves at once. */
     boolean shouldStand(long nowNs) {
         standsIn &= nowNs - standsInUntilNs < 0;

@@ -22,7 +22,8 @@ final class Candidate implements Role {
     private final History history;
     private final Peers peers;
     private final Roles roles;
-    private final long campaign;
+    private final Tutor tutor;
+private final long campaign;
     private final Map<String, PeerMessage.Standing> preVotes = new HashMap<>();
     private final Map<String, PeerMessage.Standing> votes = new HashMap<>();
     private final Set<String> answered = new HashSet<>();
@@ -38,12 +39,13 @@ final class Candidate implements Role {
     private long nextAskNs;
     private long deadlineNs;
 
-    Candidate(Platform platform, ReplicaSettings settings, History history, Peers peers, Roles roles) {
+    Candidate(Platform platform, ReplicaSettings settings, History history, Peers peers, Roles roles, Tutor tutor) {
         this.platform = platform;
         this.settings = settings;
         this.history = history;
         this.peers = peers;
         this.roles = roles;
+this.tutor = tutor;
         this.campaign = platform.random().nextLong();
         this.deadlineNs = platform.nanoTime() + roles.electionWaitNs();
         preVotes.put(settings.name(), history.standing());
@@ -59,6 +61,7 @@ final class Candidate implements Role {
             byAll = !isMajority(preVotes);
             roles.noteElection(byAll);
             stand();
+        } else if (pre && isEnough(preVotes) && tutor.teach()) { asked = false;
         }
         if (!pre && isEnough(votes)) {
             roles.lead(isMajority(votes) ? Map.of() : votes);
@@ -105,7 +108,7 @@ final class Candidate implements Role {
                 elsewhere.add(from);
             }
             if (vote.granted()) {
-                if (vote.replaying()) {
+                if (tutor.examine(from, vote) || vote.replaying()) {
                     replaying.add(from);
                 } else {
                     replaying.remove(from);

@@ -13,6 +13,7 @@ import io.kestrel.replication.log.LogEntry;
 import io.kestrel.replication.log.Membership;
 import io.kestrel.replication.log.Store;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a leader's log, and notices when the leader is gone. */
@@ -228,7 +229,7 @@ final class Follower implements Role {
             return;
         }
         installer.abandon();
-        verifiedIndex = Math.max(verifiedIndex, take(append));
+        verifiedIndex = Math.max(verifiedIndex, take(append.prevIndex(), append.salt(), append.entries()));
         unhurried = append.unhurried();
         if (!unhurried) {
             wantedIndex = verifiedIndex;
@@ -247,6 +248,24 @@ final class Follower implements Role {
                 ackDue = true;
                 platform.log("readmitted by " + from + " at entry " + append.admitIndex());
             });
+        }
+    }
+
+    /** See {@link Tutor}. */
+    void onLesson(Link via, PeerMessage.Lesson lesson) {
+        if (installer.isReplacing()) {
+            return;
+        }
+        if (lesson instanceof PeerMessage.CommittedEntries next && log.has(next.prevIndex(), next.prevTerm())) {
+            installer.abandon();
+            history.commit(take(next.prevIndex(), next.salt(), next.entries()));
+        } else if (lesson instanceof PeerMessage.CommittedSnapshot offer && offer.index() > history.commitIndex()) {
+            if (log.has(offer.index(), offer.indexTerm())) {
+                installer.abandon();
+                history.commit(offer.index());
+            } else {
+                installer.onOffer(via, offer.id());
+            }
         }
     }
 
@@ -273,10 +292,9 @@ final class Follower implements Role {
     }
 
     /** Returns the last index that now matches the leader's log. */
-    private long take(PeerMessage.Append append) {
-        long index = append.prevIndex();
-        for (int at = 0; at < append.entries().capacity(); at += entry.size()) {
-            if (!entry.wrap(append.entries(), at).isIntact(append.salt()) || entry.index() != index + 1) {
+    private long take(long prevIndex, int salt, DirectBuffer entries) { long index = prevIndex;
+        for (int at = 0; at < entries.capacity(); at += entry.size()) {
+            if (!entry.wrap(entries, at).isIntact(salt) || entry.index() != index + 1) {
                 throw new MalformedException("entry " + (index + 1) + " arrived damaged");
             }
             if (entry.index() > log.baseIndex() && !log.has(entry.index(), entry.term())) {

@@ -161,6 +161,12 @@ public final class PeerInbox {
             if (accept(sender, link, offer.term())) {
                 ((Follower) roles.current()).onOffer(from, link, offer);
             }
+        } else if (message instanceof PeerMessage.Lesson lesson) {
+            // Requests for votes wait behind lessons, and their sender gives up a link that stays silent.
+            peers.reply(link, new PeerMessage.Ping(true));
+            if (!roles.hasLeader() && accept(sender, link, lesson.term())) {
+                ((Follower) roles.current()).onLesson(link, lesson);
+            }
         } else if (message instanceof PeerMessage.SnapshotPiece
                 || message instanceof PeerMessage.FetchSnapshot
                 || message instanceof PeerMessage.SnapshotBad) {

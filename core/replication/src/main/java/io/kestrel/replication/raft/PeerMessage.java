@@ -60,6 +60,7 @@ public sealed interface PeerMessage {
      * @param rival where the voter's log has the candidate's name, if that is elsewhere and the candidate's log is worse
      * @param logEnd where the voter's log ends; empty from an earlier release
      * @param replaying the voter could not soon confirm a leader's state
+     * @param pupil empty from an earlier release, which takes no {@link Lesson}
      */
     @Tag(3)
     record Vote(
@@ -70,8 +71,25 @@ public sealed interface PeerMessage {
             Standing voter,
             @Since(4) List<Member> rival,
             @Since(6) List<LogEnd> logEnd,
-            @Since(6) boolean replaying)
-            implements PeerMessage {}
+            @Since(6) boolean replaying, @Since(6) List<Pupil> pupil) implements PeerMessage {}
+
+    /**
+     * What a {@link Tutor} must know of a voter.
+     *
+     * @param installing it has loaded a snapshot at {@code commitIndex}, and is fetching the output that goes with it
+     */
+    record Pupil(long commitIndex,  boolean installing) {}
+
+    /** Part of what is committed, from a candidate. Its term is the sender's current one, which the sender need not have led. */
+    sealed interface Lesson extends PeerMessage {
+        long term();
+    }
+
+    @Tag(21)
+    record CommittedEntries(long term, long prevIndex, long prevTerm, int salt, DirectBuffer entries) implements Lesson {}
+
+    @Tag(22)
+    record CommittedSnapshot(long term, long id, long index, long indexTerm) implements Lesson {}
 
     record LogEnd(long term, long index) {
         boolean isBeyond(long otherTerm, long otherIndex) {

@@ -25,6 +25,10 @@ final class ReplayCost {
         return spentNs;
     }
 
+    long estimateBytes(long ns) {
+        return (long) ((double) ns * recentBytes / recentNs);
+    }
+
     long estimateNs(long bytes) {
         return (long) ((double) bytes * recentNs / recentBytes);
     }

@@ -144,7 +144,7 @@ final class Roles {
 
     Candidate campaign() {
         campaigns++;
-        Candidate candidate = new Candidate(platform, settings, history, peers, this);
+        Candidate candidate = new Candidate(platform, settings, history, peers, this, new Tutor(history, peers, applier));
         role = candidate;
         return candidate;
     }

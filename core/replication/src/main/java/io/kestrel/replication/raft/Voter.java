@@ -127,6 +127,6 @@ final class Voter {
                         history.standing(),
                         rival,
                         List.of(new PeerMessage.LogEnd(history.log.lastTerm(), history.log.lastIndex())),
-                        candidacy.isReplaying()));
+                        candidacy.isReplaying(), List.of(candidacy.asPupil())));
     }
 }
