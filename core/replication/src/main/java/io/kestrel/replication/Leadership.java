@@ -1,6 +1,8 @@
 package io.kestrel.replication;
 
 import io.kestrel.protocol.Lineage;
+import java.util.function.BooleanSupplier;
+import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
 
 /** What a leader's callers may do with its log. */
@@ -13,6 +15,9 @@ public interface Leadership extends ReplicaView {
 
     /** The entry that must be released before anything that the machine now holds is told, or 0. It waits for the machine. */
     long unreleasedIndex();
+
+    /** The effects of the entries through this one may leave this node. */
+    long releasedIndex();
 
     /**
      * Another group has kept this one's time running, which the log does not through an outage. It only decides between members' clocks
@@ -28,6 +33,13 @@ public interface Leadership extends ReplicaView {
      * committed before is released. Only while {@link #isLeading}; losing the lead drops it.
      */
     void confirm(Runnable action);
+
+    /**
+     * Has a majority compute an answer that has just been read from the machine. {@code done} gets that answer or a later one,
+     * with the entry that it follows. Only while {@link #isLeading}, and {@code wanted} must end with the lead.
+     */
+    void corroborate(
+            DirectBuffer query, DirectBuffer answer, BooleanSupplier wanted, ObjLongConsumer<DirectBuffer> done);
 
     /** That of the last committed roll. Only while {@link #isLeading}. */
     Lineage lineage();

@@ -50,6 +50,14 @@ public interface StateMachine {
     /** Makes known what has been delivered through this entry, because a majority has computed the same. */
     default void release(long index) {}
 
+    /** How far an answer goes, for a query that replicas in one state may cut short at different places. */
+    default int extentOf(DirectBuffer answer) {
+        return 0;
+    }
+
+    /** Answers a query as far as its first answer went. The answer is the caller's to keep, and is empty if the query failed. */
+    DirectBuffer answerAgain(DirectBuffer query, int extent);
+
     /** Equal on all replicas that have applied the same commands. */
     long digest();
 

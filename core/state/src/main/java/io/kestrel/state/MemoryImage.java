@@ -91,6 +91,7 @@ final class MemoryImage implements Image {
             array.chosenDigest = buffer.getLong();
             array.fullDigest = array.chosenDigest;
             array.header = buffer.getLong();
+            array.parity = 0;
             missingWords += length;
         }
         while (missingWords > 0) {
@@ -107,6 +108,7 @@ final class MemoryImage implements Image {
             }
             read(in, buffer, count * Long.BYTES);
             arrays.get(number).copyFrom(first, count, words);
+            arrays.get(number).parity ^= arrays.get(number).parityOf(first, count);
             missingWords -= count;
         }
         if (Checks.ON) {

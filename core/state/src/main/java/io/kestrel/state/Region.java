@@ -47,6 +47,9 @@ abstract class Region {
     /** One word of state that changes too often to be kept among the others. An image takes it at its start. */
     long header;
 
+    /** All its words XORed together, going by the writes. A bit that flips by itself is missing from this. */
+    long parity;
+
     /** While an image is being read, it still needs the words below this index. */
     int uncopiedWords;
 
@@ -118,13 +121,32 @@ abstract class Region {
     public final void putLong(long record, long field, long value) {
         long at = pointerToWrite(record, field * Long.BYTES, Long.BYTES);
         noteWrite(at, value);
+        store(at, value);
+    }
+
+    final void store(long at, long value) {
+        noteChange(at, UnsafeApi.getLong(at) ^ value);
         UnsafeApi.putLong(at, value);
+    }
+
+    private void noteChange(long at, long changedBits) {
+        parity ^= Long.rotateLeft(changedBits, (int) at * Byte.SIZE);
+    }
+
+    final long parityOf(int index, int count) {
+        long found = 0;
+        long from = address + bytes(index);
+        for (int word = 0; word < count; word++) {
+            found ^= UnsafeApi.getLong(from + bytes(word));
+        }
+        return found;
     }
 
     /** Only at an address from this array's {@code edit}. */
     public final void putInt(long record, long intField, int value) {
         long at = pointerToWrite(record, intField * Integer.BYTES, Integer.BYTES);
         noteWrite(at, value);
+        noteChange(at, Integer.toUnsignedLong(UnsafeApi.getInt(at) ^ value));
         UnsafeApi.putInt(at, value);
     }
 

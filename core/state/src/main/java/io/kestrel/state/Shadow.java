@@ -1,5 +1,6 @@
 package io.kestrel.state;
 
+import io.kestrel.replication.DivergedException;
 import java.nio.ByteBuffer;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -26,6 +27,9 @@ final class Shadow {
     /** The array's place in the image. */
     private int number;
 
+    /** What the words that are yet to be copied must XOR to. */
+    private long parity;
+
     Shadow(Region array, SavedRuns backlog) {
         this.array = array;
         this.backlog = backlog;
@@ -33,6 +37,7 @@ final class Shadow {
 
     void start(int place) {
         number = place;
+        parity = array.parity;
         saved = new long[array.words() / LINE_WORDS / Long.SIZE + 1];
         array.uncopiedWords = array.words();
         if (Checks.ON) {
@@ -62,6 +67,7 @@ final class Shadow {
         int first = line * LINE_WORDS;
         int count = Math.min(LINE_WORDS, array.uncopiedWords - first);
         long from = array.address + (long) first * Long.BYTES;
+        parity ^= array.parityOf(first, count);
         long to = backlog.append(1 + count);
         UnsafeApi.putLong(to, runHead(first, count));
         for (long at = 0; at < (long) count * Long.BYTES; at += Long.BYTES) {
@@ -76,6 +82,10 @@ final class Shadow {
             line = saved[line / Long.SIZE] == -1 ? (line & -Long.SIZE) - 1 : line - 1;
         }
         if (line < 0) {
+            if (parity != 0) {
+                throw new DivergedException(
+                        "array " + number + " of its state has changed without a write; test this host's memory");
+            }
             array.uncopiedWords = 0;
             saved = new long[0];
             return false;
@@ -88,6 +98,7 @@ final class Shadow {
         }
         int first = line * LINE_WORDS;
         array.uncopiedWords = first;
+        parity ^= array.parityOf(first, end - first);
         out.putLong(runHead(first, end - first));
         view.wrap(out);
         array.copyTo(first, end - first, view, out.position());

@@ -1,7 +1,5 @@
 package io.kestrel.state;
 
-import org.agrona.UnsafeApi;
-
 /**
  * An array for the hottest code, which works out its own addresses from {@link #base} and reads them with {@link
  * Fields}. Only the checked mode checks its bounds.
@@ -40,6 +38,6 @@ public abstract class Slab extends Region {
 
     /** Leaves the digest as it is. Only for what replicas may differ in, because it is a cache that a query can fill. */
     protected final void putCached(long record, long field, long value) {
-        UnsafeApi.putLong(pointerToWrite(record, field * Long.BYTES, Long.BYTES), value);
+        store(pointerToWrite(record, field * Long.BYTES, Long.BYTES), value);
     }
 }

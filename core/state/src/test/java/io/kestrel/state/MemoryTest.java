@@ -3,6 +3,7 @@ package io.kestrel.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.replication.DivergedException;
 import io.kestrel.replication.Image;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -13,7 +14,10 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.agrona.UnsafeApi;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryTest {
     private static final int WORDS = 100_003;
@@ -40,6 +44,21 @@ class MemoryTest {
         assertThat(restored.digest()).isEqualTo(digestAtStart).isNotEqualTo(memory.digest());
         copy.grow(2 * WORDS);
         assertThat(Arrays.copyOfRange(contents(copy), WORDS, 2 * WORDS)).containsOnly(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "100002, false"})
+    void noImageIsFinishedOfAStateInWhichABitHasFlipped(int word, boolean overwrittenMeanwhile) {
+        scribble(WORDS);
+        long at = array.address + (long) word * Long.BYTES;
+        UnsafeApi.putLong(at, UnsafeApi.getLong(at) ^ (1L << 40));
+
+        Image image = memory.image();
+        if (overwrittenMeanwhile) {
+            array.set(word, 1);
+        }
+
+        assertThatThrownBy(() -> read(image, () -> {})).isInstanceOf(DivergedException.class);
     }
 
     @Test

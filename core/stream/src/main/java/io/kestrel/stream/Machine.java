@@ -97,8 +97,18 @@ public interface Machine {
     /** Applies a vetted command and returns its reply. A caller who gets no reply sends it again. */
     DirectBuffer onCommand(DirectBuffer body, long timeMs);
 
-    /** Answers a vetted query on the leader alone, changing nothing. A reply is at most 1 MiB. */
+    /** Answers a vetted query on the leader, changing nothing. A reply is at most 1 MiB, and not empty. */
     DirectBuffer onQuery(DirectBuffer body);
+
+    /** How far a reply goes, if that depends on more than the replicated state. */
+    default int extentOf(DirectBuffer reply) {
+        return 0;
+    }
+
+    /** Answers on a follower. In the leader's state it must give the leader's very bytes, or the leader stops as diverged. */
+    default DirectBuffer onQueryAgain(DirectBuffer body, int extent) {
+        return onQuery(body);
+    }
 
     /** How much of an input stream its sender may trim, given that this group has committed it through the tail. */
     default long consumedId(String stream, long tailId) {

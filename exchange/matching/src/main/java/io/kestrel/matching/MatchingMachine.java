@@ -432,8 +432,24 @@ public final class MatchingMachine implements Machine {
                     dispensables.judge(asked.span()).stream().toList()));
         }
         BookCall.GetLevels levels = (BookCall.GetLevels) BookCall.CODEC.decode(body);
-        return BookCall.Page.CODEC.encode(
-                ticker.levels(levels, matcher.standing(levels.instrument(), states.applying(levels.instrument()))));
+        return BookCall.Page.CODEC.encode(ticker.levels(levels, standingOf(levels.instrument())));
+    }
+
+    /** Where a page ends depends on which sums this replica has cached. The side's end counts as one more level. */
+    @Override
+    public int extentOf(DirectBuffer reply) {
+        BookCall.Page page = BookCall.Page.CODEC.decode(reply);
+        return page.levels().size() + (page.more() ? 0 : 1);
+    }
+
+    @Override
+    public DirectBuffer onQueryAgain(DirectBuffer body, int extent) {
+        BookCall.GetLevels levels = (BookCall.GetLevels) BookCall.CODEC.decode(body);
+        return BookCall.Page.CODEC.encode(ticker.levels(levels, extent, standingOf(levels.instrument())));
+    }
+
+    private BookCall.Standing standingOf(int instrument) {
+        return matcher.standing(instrument, states.applying(instrument));
     }
 
     @Override

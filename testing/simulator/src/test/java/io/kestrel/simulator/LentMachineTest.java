@@ -79,6 +79,11 @@ class LentMachineTest {
         }
 
         @Override
+        public DirectBuffer answerAgain(DirectBuffer query, int extent) {
+            return query;
+        }
+
+        @Override
         public long digest() {
             return 1;
         }

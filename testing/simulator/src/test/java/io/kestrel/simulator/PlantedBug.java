@@ -2,6 +2,7 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.simulator.exchange.FlippedBitTest;
 import io.kestrel.simulator.exchange.SecondFollowerTest;
 import io.kestrel.simulator.exchange.SlowLinksTest;
 import java.util.List;
@@ -99,9 +100,24 @@ enum PlantedBug {
             () -> new DivergenceTest().aLeaderThatDivergesPublishesNothingWrong(5)),
     ANSWER_FROM_A_STATE_THAT_IS_NOT_AGREED(
             "stream/apply/Proposer",
-            "if (index == 0)",
+            "if (index <= replica.get().releasedIndex())",
             "if (true)",
             () -> new DivergenceTest().aQueryThatReadsBeyondWhatIsAgreedWaits()),
+    ANSWER_WITHOUT_A_SECOND_OPINION(
+            "replication/raft/SecondOpinions",
+            "history.membership.majority() == 1",
+            "true",
+            () -> new FlippedBitTest().aQueryDoesNotCopyABitThatFlippedInTheLeadersMemory()),
+    OPINIONS_OF_OTHER_ENTRIES_NOT_REPEATED(
+            "replication/raft/SecondOpinions",
+            "opinion.index() != round.answerIndex",
+            "false",
+            () -> new FlippedBitTest().queriesAreAnsweredWhileFollowersRunAheadOfTheirLeader()),
+    SNAPSHOT_OF_A_FLIPPED_BIT(
+            "state/Shadow",
+            "if (parity != 0)",
+            "if (false)",
+            () -> new FlippedBitTest().aSnapshotDoesNotCopyAFlippedBit()),
     SNAPSHOT_OF_A_STATE_THAT_IS_NOT_AGREED(
             "stream/apply/MachineAdapter",
             "if (held.isEmpty())",
@@ -113,9 +129,11 @@ enum PlantedBug {
             "pre",
             () -> new ReplayTest().theElectionWaitsForAFollowersReplayAndOutputFollowsItAtOnce(false)),
     ELECTED_BESIDE_A_VOTER_THAT_LAGS(
-"replication/raft/Candidate", "tutor.examine(from, vote) ||", "",
-() -> new ReplayTest().theElectionAlsoWaitsForAVoterThatLacksMuchOfTheLog(false, false)),
-LOGGED_DIGESTS_IGNORED(
+            "replication/raft/Candidate",
+            "tutor.examine(from, vote) ||",
+            "",
+            () -> new ReplayTest().theElectionAlsoWaitsForAVoterThatLacksMuchOfTheLog(false, false)),
+    LOGGED_DIGESTS_IGNORED(
             "replication/digest/Agreement",
             "disputedIndex = Math.max(disputedIndex, logged.index);",
             "",

@@ -86,10 +86,15 @@ class ReplayTest {
         List.of(current.host(), replaying.host()).forEach(SimHost::start);
 
         Group group = scenario.group("oms-1");
-        assertThat(scenario.world.runUntil(() -> group.replicas().stream().anyMatch(this::wasElected), 60 * World.SECONDS)).isTrue();
+        assertThat(scenario.world.runUntil(
+                        () -> group.replicas().stream().anyMatch(this::wasElected), 60 * World.SECONDS))
+                .isTrue();
 
-        assertThat(scenario.world.runUntil(() -> group.leader().isPresent(), World.SECONDS)).as("the winner serves").isTrue();
-        assertThat(scenario.logOf(replaying).stream().anyMatch(line -> line.startsWith("installed a snapshot"))).isEqualTo(needsSnapshot);
+        assertThat(scenario.world.runUntil(() -> group.leader().isPresent(), World.SECONDS))
+                .as("the winner serves")
+                .isTrue();
+        assertThat(scenario.logOf(replaying).stream().anyMatch(line -> line.startsWith("installed a snapshot")))
+                .isEqualTo(needsSnapshot);
         finish();
     }
 

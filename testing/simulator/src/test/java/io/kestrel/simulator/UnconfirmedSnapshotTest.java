@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,8 +67,16 @@ class UnconfirmedSnapshotTest {
         scenario.healAndAudit();
     }
 
-    @ParameterizedTest @ValueSource(booleans = {false, true}) void aCopyOfADivergedStateDoesNotConfirmIt(boolean pastMending) { DivergenceTest.inventMoney(leader); killTheOtherBeforeItsDigest(); 
-if (pastMending) { leader.host().disk().erase("snapshot"); } else { leader.host().disk().flipBit("snapshot"); }
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyOfADivergedStateDoesNotConfirmIt(boolean pastMending) {
+        DivergenceTest.inventMoney(leader);
+        killTheOtherBeforeItsDigest();
+        if (pastMending) {
+            leader.host().disk().erase("snapshot");
+        } else {
+            leader.host().disk().flipBit("snapshot");
+        }
 
         away.host().start();
 

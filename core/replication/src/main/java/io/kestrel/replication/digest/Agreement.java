@@ -76,7 +76,12 @@ public final class Agreement {
         return disputedIndex > checkIndex;
     }
 
-    /** A check at which a majority agreed on another digest, or 0. */
+    /** A majority has given another answer to a query, after this entry. */
+    public void onContradicted(long index) {
+        contradictedIndex = index;
+    }
+
+    /** An entry after which a majority agreed on another digest or answer, or 0. */
     public long contradictedIndex() {
         return contradictedIndex;
     }

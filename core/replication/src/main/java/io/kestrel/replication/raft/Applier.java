@@ -27,9 +27,11 @@ final class Applier {
     private static final int CATCH_UP_BYTES = 256 << 10;
 
     private static final long FAR_BEHIND_NS = 250_000_000;
+    private static final long READING_NS = 1_000_000;
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
     final ReplayCost cost = new ReplayCost();
+    final PendingReads reads = new PendingReads();
 
     private final Platform platform;
     private final StateMachine machine;
@@ -208,6 +210,9 @@ final class Applier {
      * @param awaited whether anybody waits for this node's output. Only then is it worth a core that polls
      */
     boolean run(boolean awaited) {
+        if (!lent && isReadDue() && !runReads()) {
+            return true;
+        }
         if (lent || machine.isAheadOfDisk()) {
             return false;
         }
@@ -224,8 +229,9 @@ final class Applier {
         // What was foreseen is the oldest of any backlog, and lies in this core's cache, so it is not kept waiting.
         long backlogBytes = appliedIndex < foreseenIndex ? 0 : committedBytes();
         int mostBytes = (int) Math.max(STRETCH_BYTES, Math.min(CATCH_UP_BYTES, backlogBytes / 2));
-        DirectBuffer entries = appliedIndex < history.commitIndex()
-                ? log.sliceAfter(appliedIndex, history.commitIndex(), mostBytes).entries()
+        long lastIndex = Math.min(history.commitIndex(), reads.nextIndex());
+        DirectBuffer entries = appliedIndex < lastIndex
+                ? log.sliceAfter(appliedIndex, lastIndex, mostBytes).entries()
                 : NOTHING;
         stretch.plan(appliedIndex, timeMs, entries);
         lent = paused || cost.estimateNs(backlogBytes) >= worker.handOffNs() || staysWithWorker;
@@ -237,6 +243,19 @@ final class Applier {
         history.store.agent.aside(runStretch);
         deliver();
         return hasWork();
+    }
+
+    private boolean isReadDue() {
+        return !paused && reads.nextIndex() <= appliedIndex;
+    }
+
+    /** Returns whether all that are due fitted into this turn. */
+    private boolean runReads() {
+        long endNs = platform.nanoTime() + READING_NS;
+        do {
+            reads.runNext();
+        } while (isReadDue() && platform.nanoTime() - endNs < 0);
+        return !isReadDue();
     }
 
     /** The loop would only wait for the commit, so the machine prepares for a stretch's worth of what follows. */
@@ -257,9 +276,9 @@ final class Applier {
         }
     }
 
-    /** Whether there is anything to apply, to release or to prepare for. */
+    /** Whether there is anything to apply, to read, to release or to prepare for. */
     boolean hasNews() {
-        return hasWork() || canRelease() || Math.max(appliedIndex, foreseenIndex) < log.lastIndex();
+        return hasWork() || isReadDue() || canRelease() || Math.max(appliedIndex, foreseenIndex) < log.lastIndex();
     }
 
     private boolean hasWork() {

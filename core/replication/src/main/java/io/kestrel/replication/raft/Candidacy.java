@@ -92,7 +92,7 @@ final class Candidacy {
     }
 
     PeerMessage.Pupil asPupil() {
-        return new PeerMessage.Pupil(history.commitIndex(),  installer.restoredIndex() > 0);
+        return new PeerMessage.Pupil(history.commitIndex(), applier.appliedIndex(), installer.restoredIndex() > 0);
     }
 
     /** A node replays first, so that once elected it serves at once. */

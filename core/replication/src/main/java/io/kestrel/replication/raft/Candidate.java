@@ -23,7 +23,7 @@ final class Candidate implements Role {
     private final Peers peers;
     private final Roles roles;
     private final Tutor tutor;
-private final long campaign;
+    private final long campaign;
     private final Map<String, PeerMessage.Standing> preVotes = new HashMap<>();
     private final Map<String, PeerMessage.Standing> votes = new HashMap<>();
     private final Set<String> answered = new HashSet<>();
@@ -45,7 +45,7 @@ private final long campaign;
         this.history = history;
         this.peers = peers;
         this.roles = roles;
-this.tutor = tutor;
+        this.tutor = tutor;
         this.campaign = platform.random().nextLong();
         this.deadlineNs = platform.nanoTime() + roles.electionWaitNs();
         preVotes.put(settings.name(), history.standing());
@@ -61,7 +61,8 @@ this.tutor = tutor;
             byAll = !isMajority(preVotes);
             roles.noteElection(byAll);
             stand();
-        } else if (pre && isEnough(preVotes) && tutor.teach()) { asked = false;
+        } else if (pre && isEnough(preVotes) && tutor.teach()) {
+            asked = false;
         }
         if (!pre && isEnough(votes)) {
             roles.lead(isMajority(votes) ? Map.of() : votes);

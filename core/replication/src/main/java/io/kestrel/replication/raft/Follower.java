@@ -292,7 +292,8 @@ final class Follower implements Role {
     }
 
     /** Returns the last index that now matches the leader's log. */
-    private long take(long prevIndex, int salt, DirectBuffer entries) { long index = prevIndex;
+    private long take(long prevIndex, int salt, DirectBuffer entries) {
+        long index = prevIndex;
         for (int at = 0; at < entries.capacity(); at += entry.size()) {
             if (!entry.wrap(entries, at).isIntact(salt) || entry.index() != index + 1) {
                 throw new MalformedException("entry " + (index + 1) + " arrived damaged");

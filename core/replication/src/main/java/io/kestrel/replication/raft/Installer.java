@@ -156,11 +156,12 @@ final class Installer {
             });
         } else if (message instanceof PeerMessage.SnapshotBad bad) {
             snapshots.onDamage(bad.id());
-replaceIfDamaged();
+            replaceIfDamaged();
         }
     }
 
-    private void replaceIfDamaged() { if (snapshots.isDamaged() && !snapshots.isBusy()) {
+    private void replaceIfDamaged() {
+        if (snapshots.isDamaged() && !snapshots.isBusy()) {
             compactor.requestSnapshot();
         }
     }

@@ -24,6 +24,7 @@ public final class PeerInbox {
     private final History history;
     private final Peers peers;
     private final Agreement agreement;
+    private final SecondOpinions opinions;
     private final GroupClock clock;
     private final Turns turns;
     private final Installer installer;
@@ -38,6 +39,7 @@ public final class PeerInbox {
             History history,
             Peers peers,
             Agreement agreement,
+            SecondOpinions opinions,
             GroupClock clock,
             Turns turns,
             Installer installer,
@@ -48,6 +50,7 @@ public final class PeerInbox {
         this.history = history;
         this.peers = peers;
         this.agreement = agreement;
+        this.opinions = opinions;
         this.clock = clock;
         this.turns = turns;
         this.installer = installer;
@@ -137,6 +140,12 @@ public final class PeerInbox {
             }
         } else if (message instanceof PeerMessage.Digest digest) {
             agreement.onPeerDigest(from, digest.index(), digest.digest());
+        } else if (message instanceof PeerMessage.AskOpinion ask) {
+            opinions.onAsk(link, ask);
+        } else if (message instanceof PeerMessage.Opinion opinion) {
+            if (opinion.term() == history.term() && roles.current() instanceof Leader) {
+                opinions.onOpinion(from, opinion);
+            }
         } else if (message instanceof PeerMessage.TakingSnapshot) {
             turns.onPeerBusy();
         } else if (message instanceof PeerMessage.Ping ping) {
@@ -180,6 +189,7 @@ public final class PeerInbox {
     private static boolean isMembersWord(PeerMessage message) {
         return message instanceof PeerMessage.Ack
                 || message instanceof PeerMessage.Digest
+                || message instanceof PeerMessage.Opinion
                 || message instanceof PeerMessage.Fitness
                 || message instanceof PeerMessage.Reach
                 || message instanceof PeerMessage.TakingSnapshot;

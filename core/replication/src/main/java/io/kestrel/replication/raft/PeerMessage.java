@@ -71,14 +71,16 @@ public sealed interface PeerMessage {
             Standing voter,
             @Since(4) List<Member> rival,
             @Since(6) List<LogEnd> logEnd,
-            @Since(6) boolean replaying, @Since(6) List<Pupil> pupil) implements PeerMessage {}
+            @Since(6) boolean replaying,
+            @Since(6) List<Pupil> pupil)
+            implements PeerMessage {}
 
     /**
      * What a {@link Tutor} must know of a voter.
      *
      * @param installing it has loaded a snapshot at {@code commitIndex}, and is fetching the output that goes with it
      */
-    record Pupil(long commitIndex,  boolean installing) {}
+    record Pupil(long commitIndex, long appliedIndex, boolean installing) {}
 
     /** Part of what is committed, from a candidate. Its term is the sender's current one, which the sender need not have led. */
     sealed interface Lesson extends PeerMessage {
@@ -86,7 +88,8 @@ public sealed interface PeerMessage {
     }
 
     @Tag(21)
-    record CommittedEntries(long term, long prevIndex, long prevTerm, int salt, DirectBuffer entries) implements Lesson {}
+    record CommittedEntries(long term, long prevIndex, long prevTerm, int salt, DirectBuffer entries)
+            implements Lesson {}
 
     @Tag(22)
     record CommittedSnapshot(long term, long id, long index, long indexTerm) implements Lesson {}
@@ -237,6 +240,21 @@ public sealed interface PeerMessage {
 
     @Tag(20)
     record Time(long askedMs, long epochMillis) implements PeerMessage {}
+
+    /**
+     * A leader's query, for a follower to answer too. See {@link SecondOpinions}.
+     *
+     * @param firstOpenId the leader has no more use for answers to earlier ones
+     * @param index it is to be answered after this entry, or as soon after it as can be
+     * @param extent see {@link io.kestrel.replication.StateMachine#extentOf}
+     */
+    @Tag(23)
+    record AskOpinion(long term, long id, long firstOpenId, long index, DirectBuffer query, int extent)
+            implements PeerMessage {}
+
+    /** The checksum of the answer that the follower had after an entry. */
+    @Tag(24)
+    record Opinion(long term, long id, long index, int checksum) implements PeerMessage {}
 
     /** Whether a node's word counts. {@code incarnation} is new at every start. */
     record Standing(long incarnation, boolean admitted, boolean lostData) {}

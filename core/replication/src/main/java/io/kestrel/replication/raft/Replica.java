@@ -24,6 +24,8 @@ import io.kestrel.replication.log.Witness;
 import io.kestrel.replication.snapshot.Snapshots;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
@@ -50,10 +52,12 @@ public final class Replica implements Leadership {
     private final Log log;
     private final Snapshots snapshots;
     private final Compactor compactor;
+    private final SecondOpinions opinions;
     private final PeerInbox inbox;
     private final Handovers handovers;
 
     private long lastCycleNs;
+    private long nextReviewNs;
     private boolean stopping;
 
     private boolean followersServe;
@@ -92,8 +96,11 @@ public final class Replica implements Leadership {
                 platform, settings, history, peers, applier, agreement, clock, installer, candidacy, absentees);
         handovers = new Handovers(platform, settings, history, peers, candidacy, roles);
         Voter voter = new Voter(platform, settings, history, peers, candidacy, roles);
-        inbox = new PeerInbox(platform, settings, history, peers, agreement, clock, turns, installer, voter, roles);
+        opinions = new SecondOpinions(machine, history, peers, applier, agreement);
+        inbox = new PeerInbox(
+                platform, settings, history, peers, agreement, opinions, clock, turns, installer, voter, roles);
         lastCycleNs = platform.nanoTime();
+        nextReviewNs = lastCycleNs;
         store.agent.setErrand(this::runErrand);
     }
 
@@ -121,6 +128,10 @@ public final class Replica implements Leadership {
         peers.poll(nowNs);
         clock.poll(nowNs);
         candidacy.poll(nowNs);
+        if (nowNs - nextReviewNs >= 0) {
+            nextReviewNs = nowNs + settings.heartbeatNs();
+            opinions.review();
+        }
         if (roles.current() instanceof Leader leader) {
             leader.commit(nowNs);
             machine.onCommit(history.commitIndex(), nowNs);
@@ -332,6 +343,11 @@ public final class Replica implements Leadership {
     }
 
     @Override
+    public long releasedIndex() {
+        return applier.releasedIndex();
+    }
+
+    @Override
     public boolean hasRoom() {
         return log.bytesAfter(applier.releasedIndex()) < 6 << 20;
     }
@@ -359,6 +375,12 @@ public final class Replica implements Leadership {
     @Override
     public void confirm(Runnable action) {
         ((Leader) roles.current()).confirm(action);
+    }
+
+    @Override
+    public void corroborate(
+            DirectBuffer query, DirectBuffer answer, BooleanSupplier wanted, ObjLongConsumer<DirectBuffer> done) {
+        opinions.seek(query, answer, wanted, done);
     }
 
     @Override

@@ -144,7 +144,8 @@ final class Roles {
 
     Candidate campaign() {
         campaigns++;
-        Candidate candidate = new Candidate(platform, settings, history, peers, this, new Tutor(history, peers, applier));
+        Candidate candidate =
+                new Candidate(platform, settings, history, peers, this, new Tutor(history, peers, applier));
         role = candidate;
         return candidate;
     }

@@ -33,12 +33,13 @@ final class Tutor {
         this.log = history.log;
     }
 
-    /** Returns whether the voter lacks much that this node can give it. */
+    /** Returns whether the voter has yet to get or apply much that this node can give it. */
     boolean examine(String voter, PeerMessage.Vote vote) {
         lagging.remove(voter);
         for (PeerMessage.Pupil pupil : vote.pupil()) {
             if (isOfThisEra(log.lastTerm())
-                    && (pupil.commitIndex() == 0 || isOfThisEra(vote.logEnd().get(0).term()))
+                    && (pupil.commitIndex() == 0
+                            || isOfThisEra(vote.logEnd().get(0).term()))
                     && lags(pupil)) {
                 lagging.put(voter, pupil.commitIndex());
             }
@@ -47,11 +48,19 @@ final class Tutor {
     }
 
     /** Returns whether it sent anything. */
-boolean teach() { boolean sent = false; for (String voter : lagging.keySet()) { Long commitIndex = lagging.get(voter);
+    boolean teach() {
+        boolean sent = false;
+        for (String voter : lagging.keySet()) {
+            Long commitIndex = lagging.get(voter);
             Link link = peers.link(voter);
-            if (link != null && link.queuedBytes() <= LESSON_BYTES && !commitIndex.equals(taught.put(voter, commitIndex))) {
-                sendAfter(commitIndex, link); sent = true; } } return sent;
-        
+            if (link != null
+                    && link.queuedBytes() <= LESSON_BYTES
+                    && !commitIndex.equals(taught.put(voter, commitIndex))) {
+                sendAfter(commitIndex, link);
+                sent = true;
+            }
+        }
+        return sent;
     }
 
     /** A forced admission may have given up what an earlier era committed. Only a leader can sort that out. */
@@ -64,20 +73,26 @@ boolean teach() { boolean sent = false; for (String voter : lagging.keySet()) { 
             return pupil.commitIndex() <= applier.releasedIndex();
         }
         return pupil.commitIndex() < log.baseIndex()
-                || log.bytesAfter(pupil.commitIndex()) - log.bytesAfter(history.commitIndex())
+                || log.bytesAfter(pupil.appliedIndex()) - log.bytesAfter(history.commitIndex())
                         > Math.min(LESSON_BYTES, applier.quickBytes());
     }
 
     private void sendAfter(long commitIndex, Link link) {
         if (commitIndex < log.baseIndex()) {
             Snapshot snapshot = history.snapshots.valid();
-            peers.reply(link, new PeerMessage.CommittedSnapshot(history.term(), snapshot.id(), snapshot.index(), snapshot.term()));
+            peers.reply(
+                    link,
+                    new PeerMessage.CommittedSnapshot(
+                            history.term(), snapshot.id(), snapshot.index(), snapshot.term()));
             return;
         }
         long index = commitIndex;
         for (int sent = 0; sent < LESSONS_AT_ONCE && index < history.commitIndex(); sent++) {
             Log.Slice slice = log.sliceAfter(index, history.commitIndex(), LESSON_BYTES);
-            peers.reply(link, new PeerMessage.CommittedEntries(history.term(), index, log.termAt(index), slice.salt(), slice.entries()));
+            peers.reply(
+                    link,
+                    new PeerMessage.CommittedEntries(
+                            history.term(), index, log.termAt(index), slice.salt(), slice.entries()));
             index = slice.lastIndex();
         }
     }

@@ -127,6 +127,7 @@ final class Voter {
                         history.standing(),
                         rival,
                         List.of(new PeerMessage.LogEnd(history.log.lastTerm(), history.log.lastIndex())),
-                        candidacy.isReplaying(), List.of(candidacy.asPupil())));
+                        candidacy.isReplaying(),
+                        List.of(candidacy.asPupil())));
     }
 }

@@ -64,7 +64,8 @@ final class Parity {
         } catch (SnapshotFile.DamagedException e) {
             foundDamage = true;
         }
-        UnsafeBuffer rebuilt = new UnsafeBuffer(columns.get(cell % COLUMNS).byteArray().clone());
+        UnsafeBuffer rebuilt =
+                new UnsafeBuffer(columns.get(cell % COLUMNS).byteArray().clone());
         for (int other = cell % COLUMNS; other < checksums.size(); other += COLUMNS) {
             if (other != cell) {
                 xor(rebuilt, 0, readCell(file, other));

@@ -42,7 +42,9 @@ public final class SnapshotFile {
     }
 
     /** Reads a file into the state machine, which keeps its old state if this throws. {@code seen} is shown all its bytes. */
-    static Snapshot restore(Disk disk, String name, ReplicaSettings settings, StateMachine machine, Consumer<ByteBuffer> seen) throws IOException {
+    static Snapshot restore(
+            Disk disk, String name, ReplicaSettings settings, StateMachine machine, Consumer<ByteBuffer> seen)
+            throws IOException {
         try (Disk.File file = disk.open(name)) {
             Opened opened = open(file, seen);
             ForeignDataException.check(opened.head.owner(), settings.groupStamp());
@@ -122,13 +124,13 @@ public final class SnapshotFile {
 
     private static final class Chunks extends InputStream {
         private final Disk.File file;
-private final Consumer<ByteBuffer> seen;
+        private final Consumer<ByteBuffer> seen;
         private final ByteBuffer chunk;
         private long position;
         private int checksum;
 
         Chunks(Disk.File file, Consumer<ByteBuffer> seen) throws IOException {
-this.seen = seen;
+            this.seen = seen;
             this.file = file;
             this.chunk = ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, file.size()));
         }
@@ -147,7 +149,7 @@ this.seen = seen;
                 throw new DamagedException(position);
             }
             seen.accept(prefix.flip());
-seen.accept(chunk.flip());
+            seen.accept(chunk.flip());
             position += PREFIX_BYTES + length;
         }
 

@@ -16,7 +16,6 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * output up to it is on disk.
  */
 public final class Snapshots {
-private record Piece(Optional<DirectBuffer> bytes, boolean sound) {
-static final Piece ABSENT = new Piece(Optional.empty(), false);
-}
+    private record Piece(Optional<DirectBuffer> bytes, boolean sound) {
+        static final Piece ABSENT = new Piece(Optional.empty(), false);
+    }
 
     private final Platform platform;
     private final ReplicaSettings settings;
@@ -36,7 +35,7 @@ static final Piece ABSENT = new Piece(Optional.empty(), false);
     private Snapshot valid = Snapshot.NONE;
     private long validBytes;
     private boolean damaged;
-private boolean readingImage;
+    private boolean readingImage;
     private WritePace pace;
     private long restedNs;
     private @Nullable Runnable nextChunk;
@@ -47,8 +46,8 @@ private boolean readingImage;
     /** The ID of the file under the valid name. Used only by the worker. */
     private long idOnDisk;
 
-/** Of that file. Used only by the worker. */
-private Parity parityOnDisk = new Parity();
+    /** Of that file. Used only by the worker. */
+    private Parity parityOnDisk = new Parity();
 
     /** Used only by the worker. */
     private Disk.@Nullable Appender partialFile;
@@ -247,7 +246,7 @@ private Parity parityOnDisk = new Parity();
     /** A snapshot on its way to the disk. Once it is cancelled, its callbacks stop. */
     public final class Partial {
         private final Parity parity = new Parity();
-private long size;
+        private long size;
 
         public long size() {
             return size;
@@ -255,10 +254,12 @@ private long size;
 
         public void append(ByteBuffer bytes, Runnable done) {
             size += bytes.remaining();
-            worker.run(() -> {
-parity.add(bytes);
-requireNonNull(partialFile).append(bytes);
-}, ifCurrent(done));
+            worker.run(
+                    () -> {
+                        parity.add(bytes);
+                        requireNonNull(partialFile).append(bytes);
+                    },
+                    ifCurrent(done));
         }
 
         /** Syncs the file, which is then whole. */
@@ -285,12 +286,12 @@ requireNonNull(partialFile).append(bytes);
                                 disk.rename(SnapshotFile.PARTIAL, SnapshotFile.VALID);
                                 disk.syncFolder();
                                 idOnDisk = snapshot.id();
-parityOnDisk = parity;
+                                parityOnDisk = parity;
                             },
                             () -> {
                                 valid = snapshot;
                                 validBytes = size;
-damaged = false;
+                                damaged = false;
                                 ifCurrent(() -> {
                                             owner = null;
                                             done.run();

@@ -65,7 +65,8 @@ class ParityTest {
     private byte[] read(byte[] onDisk) throws IOException {
         Files.write(folder.resolve("file"), onDisk);
         var out = new ByteArrayOutputStream();
-        try (FileDisk disk = FileDisk.lock(folder); Disk.File file = disk.open("file")) {
+        try (FileDisk disk = FileDisk.lock(folder);
+                Disk.File file = disk.open("file")) {
             while (out.size() < SIZE) {
                 out.writeBytes(parity.read(file, out.size(), PIECE_BYTES).byteArray());
             }

@@ -4,6 +4,7 @@ import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Image;
 import io.kestrel.replication.StateMachine;
 import io.kestrel.replication.WritePace;
@@ -28,6 +29,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -218,6 +220,21 @@ public final class MachineAdapter implements StateMachine {
     @Override
     public void onCommit(long index, long nowNs) {
         observer.onCommit(index, nowNs);
+    }
+
+    @Override
+    public int extentOf(DirectBuffer answer) {
+        return state.machine.extentOf(answer);
+    }
+
+    @Override
+    public DirectBuffer answerAgain(DirectBuffer query, int extent) {
+
+        try {
+            return Writer.copyOf(state.machine.onQueryAgain(query, extent));
+        } catch (RuntimeException e) {
+            return new UnsafeBuffer(new byte[0]);
+        }
     }
 
     @Override

@@ -9,8 +9,10 @@ import io.kestrel.replication.Leadership;
 import io.kestrel.stream.LogCommand;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's way into its log. It tells each proposer what its command did, for as long as the node leads. */
@@ -47,6 +49,8 @@ public final class Proposer implements MachineAdapter.Observer {
     private final Deque<Answer> answers = new ArrayDeque<>();
 
     private @Nullable Waiter told;
+
+    private long leadChanges;
     private long appliedTimeMs;
     private long toldTerm;
     private long toldTimeMs;
@@ -88,8 +92,23 @@ public final class Proposer implements MachineAdapter.Observer {
 
     /** Sends what has just been read from the machine, once a majority has computed that state. Losing the lead drops it. */
     public void whenAgreed(Runnable send) {
-        long index = replica.get().unreleasedIndex();
-        if (index == 0) {
+        whenReleased(replica.get().unreleasedIndex(), send);
+    }
+
+    /** The same for a query's answer, which a majority must have computed too. {@code send} may get a later one. */
+    public void whenCorroborated(
+            DirectBuffer query, DirectBuffer answer, BooleanSupplier wanted, Consumer<DirectBuffer> send) {
+        long lead = leadChanges;
+        replica.get()
+                .corroborate(
+                        query,
+                        answer,
+                        () -> lead == leadChanges && wanted.getAsBoolean(),
+                        (agreed, index) -> whenReleased(index, () -> send.accept(agreed)));
+    }
+
+    private void whenReleased(long index, Runnable send) {
+        if (index <= replica.get().releasedIndex()) {
             send.run();
         } else {
             answers.addLast(new Answer(index, send));
@@ -138,6 +157,7 @@ public final class Proposer implements MachineAdapter.Observer {
 
     /** Another leader may put other commands at these indexes. */
     public void forget() {
+        leadChanges++;
         uncommitted.clear();
         waiters.clear();
         answers.clear();

@@ -187,6 +187,18 @@ public final class Ticker {
         return page(found, more, standing);
     }
 
+    /** So many levels, whatever the effort, or fewer if the side ends first. */
+    public BookCall.Page levels(BookCall.GetLevels query, int count, BookCall.Standing standing) {
+        List<BookCall.Level> found = new ArrayList<>();
+        for (boolean more = true; more && found.size() < count; ) {
+            long afterPrice = found.isEmpty()
+                    ? query.afterPrice()
+                    : found.get(found.size() - 1).price();
+            more = levels.read(new BookCall.GetLevels(query.instrument(), query.buy(), afterPrice), found);
+        }
+        return page(found.subList(0, Math.min(count, found.size())), found.size() >= count, standing);
+    }
+
     private BookCall.Page page(List<BookCall.Level> levels, boolean more, BookCall.Standing standing) {
         return new BookCall.Page(hasWatched() ? outbox().lastId() : 0, levels, more, standing);
     }

@@ -17,8 +17,10 @@ import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import net.jqwik.api.Example;
@@ -26,6 +28,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import net.jqwik.api.lifecycle.BeforeTry;
+import org.agrona.DirectBuffer;
 
 class TickerTest {
     private Venue venue = new Venue();
@@ -114,6 +117,29 @@ class TickerTest {
 
         assertThat(book.levels(true)).containsOnlyKeys(10L).containsValue(BigInteger.valueOf(100_000));
         assertThat(pages).isBetween(4, 20);
+    }
+
+    @Example
+    void aFollowerWithOtherSumsCachedGivesTheLeadersVeryPages() {
+        List<Request> bids =
+                LongStream.rangeClosed(1, 100_000).mapToObj(TickerTest::bid).toList();
+        bids.forEach(bid -> bid.price += bid.number % 2 == 0 ? 500 : bid.number % 1_000);
+        venue.apply(venue.machine, bids);
+        Book book = new Book(1);
+        Set<Boolean> plainPagesAgree = new HashSet<>();
+        while (!book.isWhole()) {
+            DirectBuffer query = BookCall.CODEC.encode(book.beginPage());
+            DirectBuffer page = venue.machine.onQuery(query);
+            Venue follower = new Venue();
+            follower.apply(follower.machine, bids);
+            plainPagesAgree.add(follower.machine.onQuery(query).equals(page));
+
+            assertThat(follower.machine.onQueryAgain(query, venue.machine.extentOf(page)))
+                    .isEqualTo(page);
+            follower.machine.discard();
+            book.endPage(BookCall.Page.CODEC.decode(page));
+        }
+        assertThat(plainPagesAgree).contains(false);
     }
 
     @Example

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** The leader's handling of what clients want in the log: fences, blocks, calls and operators' requests. */
 public final class LeaderDesk {
 
+    /** Each query travels to the followers, ahead of the log. */
+    private static final int MAX_QUERY_BYTES = 4 << 10;
+
     private final String cluster;
     private final String group;
     private final ReplicaView replica;
@@ -160,11 +163,14 @@ public final class LeaderDesk {
         Machine machine = adapter.machine();
         String refusal = machine.vet(session.link.identity(), call.query(), call.body());
         if (!refusal.isEmpty()) {
-            sendWhenAgreed(session, new NodeMessage.Rejected(number, refusal), refusal.length());
+            Consumer<NodeMessage> send = session.hold(refusal.length());
+            proposer.whenAgreed(() -> send.accept(new NodeMessage.Rejected(number, refusal)));
             return;
         }
         int bytes = call.body().capacity();
-        if (call.query()) {
+        if (call.query() && bytes > MAX_QUERY_BYTES) {
+            session.send(new NodeMessage.Rejected(number, "a query is at most " + MAX_QUERY_BYTES + " bytes"));
+        } else if (call.query()) {
             session.charge(bytes);
             DirectBuffer body = Writer.copyOf(call.body());
             proposer.confirm(() -> session.deferQuery(() -> {
@@ -218,16 +224,22 @@ public final class LeaderDesk {
 
     /** A query changes nothing, so whatever goes wrong in one need cost nobody else anything. */
     private void query(CallerSession session, long call, DirectBuffer body) {
+        DirectBuffer answer;
         try {
-            DirectBuffer answer = Writer.copyOf(adapter.machine().onQuery(body));
-            sendWhenAgreed(session, new NodeMessage.Reply(call, answer), answer.capacity());
+            answer = Writer.copyOf(adapter.machine().onQuery(body));
         } catch (RuntimeException e) {
             session.send(new NodeMessage.Rejected(call, "the query failed: " + e));
+            return;
         }
-    }
-
-    private void sendWhenAgreed(CallerSession session, NodeMessage answer, int bytes) {
-        proposer.whenAgreed(session.hold(answer, bytes));
+        Consumer<NodeMessage> send = session.hold(body.capacity() + answer.capacity());
+        proposer.whenCorroborated(
+                body,
+                answer,
+                () -> !session.isClosed(),
+                agreed -> send.accept(
+                        agreed.capacity() == 0
+                                ? new NodeMessage.Rejected(call, "the query failed")
+                                : new NodeMessage.Reply(call, agreed)));
     }
 
     private void proposeFor(

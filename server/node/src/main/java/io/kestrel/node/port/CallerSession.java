@@ -108,10 +108,10 @@ public final class CallerSession {
         unansweredBytes -= bodyBytes + OVERHEAD_BYTES;
     }
 
-    /** Keeps an answer, which counts against the link's window, and returns what sends it. */
-    public Runnable hold(NodeMessage answer, int bodyBytes) {
+    /** Counts an answer that is kept back against the link's window, and returns what sends it. */
+    public Consumer<NodeMessage> hold(int bodyBytes) {
         heldBytes += bodyBytes + OVERHEAD_BYTES;
-        return () -> {
+        return answer -> {
             heldBytes -= bodyBytes + OVERHEAD_BYTES;
             if (!closed) {
                 send(answer);

@@ -4,41 +4,130 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.oms.tables.Accounts;
 import io.kestrel.oms.tables.OmsState;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.replication.DivergedException;
+
+
+
 import io.kestrel.simulator.world.World;
 import io.kestrel.state.BadMemory;
-import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class FlippedBitTest {
+public class FlippedBitTest {
     private static final int HOLDING = 1;
     private static final int AVAILABLE_FIELD = 1;
 
-    private final Exchange exchange = new Exchange(new World(1), ExchangeSize.of(3));
+    private final World world = new World(1);
+    private final Exchange exchange = new Exchange(world, ExchangeSize.of(3));
+    private final List<String> diverged = new ArrayList<>();
+    private final SimReplica leader;
+    private final List<SimReplica> followers;
+    private final int account;
+    private final List<OmsReply.Balance> before;
 
-    @Test
-    void aQueryDoesNotCopyABitThatFlippedInTheLeadersMemory() {
+    public FlippedBitTest() {
         exchange.open();
         exchange.drainAndAudit();
-        SimReplica leader = exchange.awaitLeader(exchange.group("oms-1"));
-        var state = (OmsState) assertThat(leader.machine()).extracting("state").actual();
-        int account = state.accounts.getInt(state.holdings.slot(HOLDING), Accounts.ID);
-        List<OmsReply.Balance> before = balancesOf(account);
-        long available = state.holdings.available(HOLDING);
-
-        leader.tamper(machine -> BadMemory.flipLowestBit(state.holdings.lineOf(HOLDING), AVAILABLE_FIELD));
-
-        List<OmsReply.Balance> after = balancesOf(account);
-        KnownBug.expectFailure(
-                "S15", "available=" + (available ^ 1), () -> assertThat(after).isEqualTo(before));
+        leader = exchange.awaitLeader(exchange.group("oms-1"));
+        followers = exchange.group("oms-1").others(leader);
+        OmsState state = stateOf(leader);
+        account = state.accounts.getInt(state.holdings.slot(HOLDING), Accounts.ID);
+        before = balances();
+        world.trace().onEvent((host, event) -> {
+            if (event.contains("has diverged")) {
+                diverged.add(host);
+            }
+        });
     }
 
-    private List<OmsReply.Balance> balancesOf(int account) {
+    @Test
+    public void aQueryDoesNotCopyABitThatFlippedInTheLeadersMemory() {
+        flipABitOf(leader);
+
+        assertThat(balances()).isEqualTo(before);
+        assertThat(diverged).containsOnly(leader.name());
+    }
+
+    @Test
+    void oneThatFlippedInAFollowerHoldsUpNoQuery() {
+        flipABitOf(followers.get(0));
+
+        assertThat(balances()).isEqualTo(before);
+        assertThat(diverged).isEmpty();
+    }
+
+    @Test
+    void twoMembersThatAnswerDifferentlyWaitForTheThird() {
+        followers.get(0).host().crash();
+        flipABitOf(leader);
+
+        List<OmsReply.Balances> answers = ask();
+        world.runFor(World.SECONDS);
+        assertThat(answers).isEmpty();
+
+        followers.get(0).host().start();
+        exchange.await("the query is answered", () -> !answers.isEmpty());
+        assertThat(answers.get(0).balances()).isEqualTo(before);
+        assertThat(diverged).containsOnly(leader.name());
+    }
+
+    @Test
+    public void queriesAreAnsweredWhileFollowersRunAheadOfTheirLeader() {
+        leader.host().setStepNs(20 * World.MICROS);
+        for (int i = 0; i < 100; i++) {
+            exchange.traders().send(20);
+            exchange.query();
+            world.runFor(2 * World.MILLIS);
+        }
+
+        exchange.await("all are answered", exchange.operator()::isIdle);
+        exchange.drainAndAudit();
+        assertThat(diverged).isEmpty();
+    }
+
+    @Test
+    public void aSnapshotDoesNotCopyAFlippedBit() {
+        SimReplica faulty = followers.get(0);
+        long available = stateOf(faulty).holdings.available(HOLDING);
+        long snapshotIndex = faulty.status().orElseThrow().snapshotIndex();
+        flipABitOf(faulty);
+
+        var unused = exchange.operator().control(faulty, NodeMessage.TakeSnapshot::new);
+        exchange.await(
+                "it stops, or has a snapshot",
+                () -> faulty.status()
+                        .filter(status -> status.snapshotIndex() == snapshotIndex)
+                        .isEmpty());
+        faulty.host().crash();
+        faulty.host().start();
+        world.runFor(2 * World.SECONDS);
+
+        assertThat(stateOf(faulty).holdings.available(HOLDING)).isEqualTo(available);
+        assertThat(diverged).containsOnly(faulty.name());
+    }
+
+    private static OmsState stateOf(SimReplica replica) {
+        return (OmsState) assertThat(replica.machine()).extracting("state").actual();
+    }
+
+    private static void flipABitOf(SimReplica replica) {
+        replica.tamper(
+                machine -> BadMemory.flipLowestBit(stateOf(replica).holdings.lineOf(HOLDING), AVAILABLE_FIELD));
+        replica.host().expectStops(DivergedException.class::isInstance);
+    }
+
+    private List<OmsReply.Balances> ask() {
         List<OmsReply.Balances> answers = new ArrayList<>();
         exchange.operator().callOms(1, OmsCall.GetBalances.of(account), OmsReply.Balances.class, answers::add);
+        return answers;
+    }
+
+    private List<OmsReply.Balance> balances() {
+        List<OmsReply.Balances> answers = ask();
         exchange.await("the query is answered", () -> !answers.isEmpty());
         return answers.get(0).balances();
     }
