@@ -82,6 +82,7 @@ public final class NearFollower implements GroupLink.Members {
     private @Nullable View chosen;
     private @Nullable View second;
     private long movedNs;
+private long expectedNs;
     private long probedNs;
 
     /** The furthest that any member was known to be at the last probe, and at the one before. */
@@ -104,6 +105,7 @@ public final class NearFollower implements GroupLink.Members {
         this.group = GroupLink.toAll(platform, members, key, this);
         this.movedNs = platform.nanoTime();
         this.probedNs = movedNs;
+this.expectedNs = movedNs;
     }
 
     /** The links to all members, which the reader polls. */
@@ -147,6 +149,11 @@ public final class NearFollower implements GroupLink.Members {
             chosen.endId = Math.max(chosen.endId, lastId);
         }
         movedNs = platform.nanoTime();
+    }
+
+    /** The reader has begun to wait for something, so a stream that has long stood still is watched closely again. */
+    public void onExpected() {
+        expectedNs = platform.nanoTime();
     }
 
     /** Avoids the chosen member for a while. */
@@ -208,7 +215,7 @@ public final class NearFollower implements GroupLink.Members {
         }
         long stillNs = nowNs - movedNs;
         boolean hurried = chosen == null || (late && nowNs - owedNs >= LEAST_PROBE_GAP_NS);
-        long gapNs = hurried ? 0 : !awaited || stillNs < LEAST_PROBE_GAP_NS ? MOST_PROBE_GAP_NS : stillNs / 2;
+        long gapNs = hurried ? 0 : !awaited || stillNs < LEAST_PROBE_GAP_NS ? MOST_PROBE_GAP_NS : Math.min(stillNs, nowNs - expectedNs) / 2;
         if (nowNs - probedNs >= Math.max(LEAST_PROBE_GAP_NS, Math.min(MOST_PROBE_GAP_NS, gapNs))) {
             if (chosen == null || group.isLeader(chosen.link) || isSilent(chosen, nowNs)) {
                 moveTo(best(nowNs));

@@ -71,12 +71,7 @@ public class SecondFollowerTest {
     void aLogonWaitsOnlyBrieflyForAFrozenFollowerWhileNobodyTrades() {
         long worseNs =
                 Math.max(quietLogonNs(0, World.SECONDS), new SecondFollowerTest().quietLogonNs(1, World.SECONDS));
-        assertThat(worseNs).isLessThan(800 * World.MILLIS);
-
-        KnownBug.expectFailure(
-                "ground-1",
-                "the logon's wait",
-                () -> assertThat(worseNs).as("the logon's wait").isLessThan(150 * World.MILLIS));
+        assertThat(worseNs).isLessThan(150 * World.MILLIS);
     }
 
     private long quietLogonNs(int frozenFollower, long quietNs) {

@@ -233,7 +233,8 @@ public final class Reading {
     }
 
     private void endChange() {
-        changed.clear();
+        source.onExpected();
+changed.clear();
         changed.compact();
         unconfirmed.add(List.copyOf(untold));
         untold.clear();

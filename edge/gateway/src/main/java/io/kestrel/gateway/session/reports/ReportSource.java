@@ -55,7 +55,9 @@ public final class ReportSource implements NearFollower.Listener {
         return new Tap(++lastSubscription, stream, after, accounts, ranges, member::sendToSecond);
     }
 
-    boolean hasSecond() {
+    void onExpected() { member.onExpected(); }
+
+boolean hasSecond() {
         return member.hasSecond();
     }
 
