@@ -30,11 +30,11 @@ This deleted the leader's endorsement beside a replay, and followers' lazy apply
 So a trade takes about 3.7 ms more, against an estimate of 1 to 1.5. Each commit gains a round trip within its group, which costs more between zones. Peak throughput was not measured.
 
 - With one member of three down, a group is silent while another replays or cannot apply. Earlier simulations put such a replay at 3.8 and 25.7 s.
-- A voter that lacks much of the log applies it only after the election, which can take more than 5 s.
+- A voter that lacks much of the log applies it only after the election, which can take more than 5 s. It now [does so before](bug-lagging-voter-delays-output.md).
 - A sweep's output leaves when the whole command is done, and no longer slice by slice.
 - A node that restarts alone serves its streams only through the last check that its log confirms.
 
-**What is left.** Digests cover writes, so a query or a snapshot can copy a flipped bit. The quick digest must equal 0.5.0's, and so leaves out consumers' positions, fences and revoked keys.
+**What is left.** Digests cover writes, so queries and snapshots needed [checks of their own](bug-s15-query-copies-a-flipped-bit.md). The quick digest must equal 0.5.0's, and so leaves out consumers' positions, fences and revoked keys.
 
 **What failed.**
 

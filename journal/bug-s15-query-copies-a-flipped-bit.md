@@ -1,11 +1,35 @@
-# What is left of S15: a query copies a flipped bit
+# What was left of S15: a query or a snapshot copied a flipped bit
 
-**Open.** Listed by the model that made [output wait for a majority](agreed-output.md).
+**Fixed.** Listed by the model that made [output wait for a majority](agreed-output.md).
 
-**How it shows.** In the simulator, one bit of a balance flips in the leader's memory. The next query gives the wrong balance.
+**How it showed.** In the simulator, one bit of a balance flips in the leader's memory, and the next query gives the wrong balance. A snapshot kept such a bit under a good checksum, so a peer that fetched it made a wrong majority.
 
-**Cause.** The digest is of writes, and a query writes nothing. The replicas differ in it only once a command uses that balance.
+**Cause.** The digest is of writes, and neither writes anything.
 
-**No fix was tried.** A second replica would have to compute each answer, or each record would need a checksum that every order keeps up. Neither is small.
+## Queries
 
-**Test.** `FlippedBitTest`, expected to fail.
+A majority computes each answer (`SecondOpinions`), once rules 6 have started. The leader answers as before, in the key's own time, and sends the query to its followers, which return a checksum. An equal one counts whichever entry it follows.
+If one differs and follows another entry, all answer again at the commit index, which none has passed. A leader that a majority contradicts at one entry stops as diverged. Two that differ wait for the third.
+
+Our wrong guess was that every query is a function of the state. A page of a book ends where its effort runs out, which depends on the sums that the replica has cached, so plain comparison would have stopped sound leaders.
+A follower is therefore told how many levels to read.
+
+| Not built | Why not |
+| --- | --- |
+| Queries in the log | A sync for each, a `read` key could fill the disk, and a full disk would stop queries |
+| A checksum for each record, checked at each read | Orders share those reads, and it would miss state on the heap |
+| Always answering at the commit index | The leader's work would leave its key's share, and bunch up |
+
+## Snapshots
+
+Each array keeps the XOR of its words up to date at every write. An image XORs what it copies, and stops the node if the two differ, before the file is valid. A restart replays from the last snapshot.
+It is local, so no format or rule changes. A weighted sum would also catch two flips in one column of bits, but it depends on alignment, and a false alarm would stop every replica.
+
+## Cost, and what is left
+
+A query takes one more round trip within its group, or two if its answer is changing. Followers spend as much on queries as the leader, and a query is at most 4 KiB. Each write of state also reads the old value.
+
+`status`, a refusal before the log and the remembered answer to a repeated command are still read from one replica. The bus's consumers are on the heap, where the full digest covers them ten times a second.
+No check can cover a bit that flips in a buffer after the last comparison, so ECC memory is still needed.
+
+**Tests.** `FlippedBitTest`, whose first case was the expected failure; `MemoryTest.noImageIsFinishedOfAStateInWhichABitHasFlipped`; `TickerTest.aFollowerWithOtherSumsCachedGivesTheLeadersVeryPages`; and three planted bugs.
