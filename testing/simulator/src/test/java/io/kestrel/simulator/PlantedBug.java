@@ -133,7 +133,9 @@ enum PlantedBug {
             "tutor.examine(from, vote) ||",
             "",
             () -> new ReplayTest().theElectionAlsoWaitsForAVoterThatLacksMuchOfTheLog(false, false)),
-    LOGGED_DIGESTS_IGNORED(
+    EACH_TUTOR_RESTARTS_THE_FETCH("replication/raft/Follower", "!installer.isFetchingOtherThan(offer.id())", "true",
+() -> new TwoTutorsTest().aVoterThatTwoCandidatesOfferTheirSnapshotsFetchesOne()),
+LOGGED_DIGESTS_IGNORED(
             "replication/digest/Agreement",
             "disputedIndex = Math.max(disputedIndex, logged.index);",
             "",

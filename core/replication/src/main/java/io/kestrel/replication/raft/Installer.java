@@ -48,7 +48,9 @@ final class Installer {
         return partial != null;
     }
 
-    /** Whether the state is being replaced in a way that must finish, before the log may change. */
+    boolean isFetchingOtherThan(long snapshotId) { return partial != null && id != snapshotId; }
+
+/** Whether the state is being replaced in a way that must finish, before the log may change. */
     boolean isReplacing() {
         return restored != null || rewinding;
     }

@@ -94,9 +94,8 @@ final class Peers {
                         member.name().equals(name) && membership.rivalOf(member).isPresent());
     }
 
-    /** Where a leader that this node follows has called from. This node's log may not know yet. */
-    Optional<Member> findLeader(String name) {
-        return Optional.ofNullable(lastLeader).filter(leader -> leader.name().equals(name));
+    /** Where this node's last leader or {@link Tutor} has called from. Its log may not know yet. */
+Optional<Member> lastLeader() { return Optional.ofNullable(lastLeader);
     }
 
     void onLeader(Member leader) {

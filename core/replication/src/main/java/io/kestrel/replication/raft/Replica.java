@@ -265,9 +265,7 @@ public final class Replica implements Leadership {
 
     /** The other members, and the leader: a node that is far behind may know only members who have since left. */
     public List<Member> repairSources() {
-        Stream<Member> leader = roles.current() instanceof Follower follower
-                ? peers.findLeader(follower.leader()).stream()
-                : Stream.empty();
+        Stream<Member> leader = roles.current() instanceof Follower ? peers.lastLeader().stream() : Stream.empty();
         return Stream.concat(members().stream(), leader)
                 .filter(member -> !member.name().equals(name()))
                 .distinct()
