@@ -1,6 +1,6 @@
 # M18: bad disks and hosts that had left elected a leader by an old roll
 
-**Fixed, as long as another group remembers the later members: see the last section.** Found by models that tested members and storage.
+**Fixed, as long as another group remembers the later members: see the last two sections.** Found by models that tested members and storage.
 
 **How it showed.** In each case the voters were "all members" of a roll that had long been replaced.
 
@@ -53,12 +53,24 @@ It goes on once most nodes of one group have answered with their data whole, and
 
 A forced admission, a node that is only to be asked, and a restored group's first election do not wait. Under rules 5 a group asks, but needs no answer, since its peers may be unable to give one.
 
-**What is left.** A whole venue that goes back; the built-in bus, whose roll nobody keeps; and a group that answers without having been fenced since the change, while all that were are silent.
+**What is left.** A whole venue that goes back; and a group that answers without having been fenced since the change, while all that were are silent.
 
 **Cost.** After reboots, order management and matching elect nobody until most nodes of another group run. Such an election takes a second longer while any of the nodes asked is down. Other failovers, and orders, are untouched.
 
 **Tests.** `norDoesOneWhoseFileWentBackWithItsDisk` passes unmarked, and `MembersTest` has three more cases after it. A planted bug takes the wait out. `MembersTest` and `OldRollTest` now run a matching node that
 remembers nothing, without which no rebooted group there would elect a leader, true or false.
 
-Two cases of `MembersTest` show what is left, and are expected to fail: `aWholeVenueThatGoesBackElectsNobodyByItsOldRoll`, which the proof covers, and `norDoesABusThatGoesBackAlone`.
-The second could be fixed if senders kept the bus's roll. That was not tried.
+`MembersTest.aWholeVenueThatGoesBackElectsNobodyByItsOldRoll` is expected to fail. The proof covers it, and equally covers hosts that hear only from groups which have not seen the change.
+
+## The bus
+
+The bus sends no fences, so nobody kept its roll, and it could go back alone.
+
+**Fix.** Under rules 6, its leader has each group of order management and matching commit the roll, after each change and after each start (`RollNotice`). A rebooted bus then asks as the others do.
+
+**It does not wait for good.** A restore on separate hosts reads the bus while order management and matching are stopped or lost, and the disaster may have rebooted it. To the bus, that run is the same as one in which it has gone
+back and the others are merely down. So after a second without answers it elects a leader, and asks on until most nodes of one group have answered. A false leader then stops. Until `oms-1` has had a leader, a rebooted bus serves no outside key and trims nothing.
+
+**Cost.** After reboots, the bus's election takes a second longer while any node that it asks is down.
+
+**Tests.** `aBusThatGoesBackAloneElectsNobody` replaces the expected failure. `aBusThatNobodyAnswersLeadsOnlyUntilAGroupThatRemembersReturns` is new, and caught a first version that stopped asking if the old disk had not started rules 6.

@@ -375,9 +375,13 @@ public sealed interface NodeMessage {
     @Tag(90)
     record GetMemory(long call) implements Upkeep {}
 
-    /** Any replica answers with the latest roll that another group has shown in a fence. */
+    /** Any replica answers with the latest roll that another group has shown. */
     @Tag(247)
     record GetRoll(long call, String group, long generation) implements Upkeep {}
+
+    /** Shows a leader the committed roll of a group that sends no fences. Answered once committed. */
+    @Tag(248)
+    record KeepRoll(long call, String group, long generation, Lineage lineage) implements Upkeep {}
 
     /** Any replica answers with the {@link EntryTimes} of a stream that it has taken in, or made of gateways' batches. */
     @Tag(100)

@@ -78,6 +78,7 @@ public final class Rights {
             return NODES.and(ADMIN);
         }
         if (message instanceof NodeMessage.GetRoll
+                || message instanceof NodeMessage.KeepRoll
                 || message instanceof NodeMessage.SubscribeFor
                 || message instanceof NodeMessage.ReadLog) {
             return NODES;

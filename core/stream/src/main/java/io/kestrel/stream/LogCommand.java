@@ -114,6 +114,10 @@ public sealed interface LogCommand {
     @Tag(41)
     record ReserveOffsets(String stream, long offsets) implements LogCommand {}
 
+    /** Rules 6: see {@link Senders#learn}. */
+    @Tag(42)
+    record KeepRoll(String group, long generation, Lineage lineage) implements LogCommand {}
+
     @Tag(6)
     record Submit(DirectBuffer batch) implements LogCommand {}
 }

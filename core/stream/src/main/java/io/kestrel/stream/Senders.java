@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The latest roll that each sending group has shown in a fence, as replicated state. It refuses a leader whom that group's
+ * The latest roll that each other group has shown, as replicated state. It refuses a leader whom that group's
  * former members have elected, whatever its term. A group whose members have never changed has no row.
  */
 public final class Senders {
@@ -22,12 +22,18 @@ public final class Senders {
         if (proof.outdates(shown, fence.epoch().term())) {
             return false;
         }
-        String group = groupOf(fence.stream());
+        learn(groupOf(fence.stream()), generation, shown);
+        return true;
+    }
+
+    /** Remembers a committed roll, unless a later one is known. */
+    public void learn(String group, long generation, Lineage shown) {
         Sender known = byGroup.get(group);
-        if (shown.count() > 0 && (known == null || known.generation <= generation) && !proof.covers(shown)) {
+        if (shown.count() > 0
+                && (known == null || known.generation <= generation)
+                && !rollOf(group, generation).covers(shown)) {
             keep(new Sender(group, generation, shown));
         }
-        return true;
     }
 
     /** A restore founds every sender anew, so a proof holds only within its generation. */

@@ -82,7 +82,7 @@ public final class NearFollower implements GroupLink.Members {
     private @Nullable View chosen;
     private @Nullable View second;
     private long movedNs;
-private long expectedNs;
+    private long expectedNs;
     private long probedNs;
 
     /** The furthest that any member was known to be at the last probe, and at the one before. */
@@ -105,7 +105,7 @@ private long expectedNs;
         this.group = GroupLink.toAll(platform, members, key, this);
         this.movedNs = platform.nanoTime();
         this.probedNs = movedNs;
-this.expectedNs = movedNs;
+        this.expectedNs = movedNs;
     }
 
     /** The links to all members, which the reader polls. */
@@ -215,7 +215,11 @@ this.expectedNs = movedNs;
         }
         long stillNs = nowNs - movedNs;
         boolean hurried = chosen == null || (late && nowNs - owedNs >= LEAST_PROBE_GAP_NS);
-        long gapNs = hurried ? 0 : !awaited || stillNs < LEAST_PROBE_GAP_NS ? MOST_PROBE_GAP_NS : Math.min(stillNs, nowNs - expectedNs) / 2;
+        long gapNs = hurried
+                ? 0
+                : !awaited || stillNs < LEAST_PROBE_GAP_NS
+                        ? MOST_PROBE_GAP_NS
+                        : Math.min(stillNs, nowNs - expectedNs) / 2;
         if (nowNs - probedNs >= Math.max(LEAST_PROBE_GAP_NS, Math.min(MOST_PROBE_GAP_NS, gapNs))) {
             if (chosen == null || group.isLeader(chosen.link) || isSilent(chosen, nowNs)) {
                 moveTo(best(nowNs));

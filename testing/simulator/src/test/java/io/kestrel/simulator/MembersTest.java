@@ -577,25 +577,51 @@ class MembersTest {
         KnownBug.expectFailure("M18", "one of them leads", () -> assertNoneIsElected(a, b, c));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBusThatGoesBackAloneElectsNobody(boolean allRebooted) {
+        var bus = new OutgrownBus();
+        if (allRebooted) {
+            bus.others.forEach(other -> other.host.cutPower());
+            bus.others.forEach(Machine::start);
+        }
+
+        assertThat(bus.venue.world.runUntil(bus.founder.start()::leads, 10 * World.SECONDS))
+                .as("it leads alone")
+                .isFalse();
+        assertThat(bus.founder.status().waitingFor()).contains("its log lacks a change of them");
+    }
+
     @Test
-    void norDoesABusThatGoesBackAlone() {
-        var buses = new Site("bus-1");
-        ClusterConfig alone = buses.file(List.of("a1"), "oms-1", "matching-1");
-        Stream.of("oms-1", "matching-1").forEach(group -> buses.startOnlyNodeOf(group, alone));
-        Machine founder = buses.new Machine("a1", alone).format().start();
-        buses.await("the founder leads", founder::leads);
-        SimDisk.Backup old = founder.host.disk().backup();
-        founder.file = buses.file(List.of("a1", "b1", "c1"), "oms-1", "matching-1");
-        List.of(join(buses, founder, "b1"), join(buses, founder, "c1")).forEach(member -> member.host.cutPower());
+    void aBusThatNobodyAnswersLeadsOnlyUntilAGroupThatRemembersReturns() {
+        var bus = new OutgrownBus();
+        bus.others.forEach(other -> other.host.cutPower());
+        bus.venue.await("the founder leads", bus.founder.start()::leads);
 
-        swapDisk(founder, old);
-        founder.file = alone;
-        boolean leads = buses.world.runUntil(founder.start()::leads, 10 * World.SECONDS);
+        bus.others.get(0).start();
 
-        KnownBug.expectFailure(
-                "M18",
-                "it leads alone",
-                () -> assertThat(leads).as("it leads alone").isFalse());
+        bus.venue.await("it has stopped", () -> !bus.founder.leads());
+        assertThat(bus.venue.world.runUntil(bus.founder::leads, 10 * World.SECONDS))
+                .isFalse();
+    }
+
+    /** A bus has grown from one member to three. All are off, and the founder has its first disk and file again. */
+    private static final class OutgrownBus {
+        final Site venue = new Site("bus-1");
+        final ClusterConfig alone = venue.file(List.of("a1"), "oms-1", "matching-1");
+        final List<Machine> others = Stream.of("oms-1", "matching-1")
+                .map(group -> venue.startOnlyNodeOf(group, alone))
+                .toList();
+        final Machine founder = venue.new Machine("a1", alone).format().start();
+
+        OutgrownBus() {
+            venue.await("the founder leads", founder::leads);
+            SimDisk.Backup old = founder.host.disk().backup();
+            founder.file = venue.file(List.of("a1", "b1", "c1"), "oms-1", "matching-1");
+            List.of(join(venue, founder, "b1"), join(venue, founder, "c1")).forEach(member -> member.host.cutPower());
+            swapDisk(founder, old);
+            founder.file = alone;
+        }
     }
 
     private void goBackBehindTwoReplacements() {

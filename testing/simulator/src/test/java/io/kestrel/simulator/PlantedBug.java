@@ -64,9 +64,7 @@ enum PlantedBug {
             "follower.syncedIndex >= index",
             () -> new RecoveryTest().aNodeThatHasForgottenTheSuccessorCannotHelpTheOldLeaderCommit()),
     QUERY_WITHOUT_A_QUORUM(
-            "stream/apply/Proposer",
-            "replica.get().confirm(action);",
-            "action.run();",
+            "node/common/LeaderDesk", "proposer.confirm(", "session.send(new NodeMessage.Reply(number, machine.onQuery(body))); proposer.confirm(",
             () -> new FailoverTest().aDeposedLeaderAnswersNoQuery()),
     ELECTED_BEFORE_ITS_REPLAY(
             "replication/raft/Candidacy",
@@ -99,9 +97,7 @@ enum PlantedBug {
             "members >= 2",
             () -> new DivergenceTest().aLeaderThatDivergesPublishesNothingWrong(5)),
     ANSWER_FROM_A_STATE_THAT_IS_NOT_AGREED(
-            "stream/apply/Proposer",
-            "if (index <= replica.get().releasedIndex())",
-            "if (true)",
+            "node/common/LeaderDesk", "proposer.whenCorroborated(", "session.send(new NodeMessage.Reply(call, answer)); proposer.whenCorroborated(",
             () -> new DivergenceTest().aQueryThatReadsBeyondWhatIsAgreedWaits()),
     ANSWER_WITHOUT_A_SECOND_OPINION(
             "replication/raft/SecondOpinions",
@@ -133,9 +129,12 @@ enum PlantedBug {
             "tutor.examine(from, vote) ||",
             "",
             () -> new ReplayTest().theElectionAlsoWaitsForAVoterThatLacksMuchOfTheLog(false, false)),
-    EACH_TUTOR_RESTARTS_THE_FETCH("replication/raft/Follower", "!installer.isFetchingOtherThan(offer.id())", "true",
-() -> new TwoTutorsTest().aVoterThatTwoCandidatesOfferTheirSnapshotsFetchesOne()),
-LOGGED_DIGESTS_IGNORED(
+    EACH_TUTOR_RESTARTS_THE_FETCH(
+            "replication/raft/Follower",
+            "!installer.isFetchingOtherThan(offer.id())",
+            "true",
+            () -> new TwoTutorsTest().aVoterThatTwoCandidatesOfferTheirSnapshotsFetchesOne()),
+    LOGGED_DIGESTS_IGNORED(
             "replication/digest/Agreement",
             "disputedIndex = Math.max(disputedIndex, logged.index);",
             "",
@@ -272,6 +271,11 @@ LOGGED_DIGESTS_IGNORED(
             "roles.vetting().allowsElection()",
             "true",
             () -> new MembersTest().norDoesItBesideAGroupThatRemembersAndOneThatDoesNot(true)),
+    ROLL_OF_THE_BUS_NOT_KEPT(
+            "node/common/RollSurvey",
+            "notice.poll(nowNs);",
+            "",
+            () -> new MembersTest().aBusThatGoesBackAloneElectsNobody(false)),
     JOINER_COMMITS_ITS_OWN_ADDITION(
             "replication/log/Membership",
             "commitIndex >= joinedAt ||",

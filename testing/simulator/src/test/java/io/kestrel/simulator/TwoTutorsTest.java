@@ -2,9 +2,13 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.replication.raft.PeerMessage;
 import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.World;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class TwoTutorsTest {
@@ -20,15 +24,22 @@ class TwoTutorsTest {
         scenario.waitSeconds(2);
         candidates.forEach(scenario::snapshot);
         leader.host().crash();
-        candidates.forEach(candidate -> scenario.world.network().delay(candidate.host(), away.host(), 40 * World.MILLIS));
-        away.host().disk().setSlow(true);
-        scenario.forgetHistory();
+        Set<Long> offered = new HashSet<>();
+Set<Long> fetched = new HashSet<>();
+scenario.world.trace().onSend((link, frame) -> {
+if (scenario.group("oms-1").hosts().containsAll(List.of(link.local(), link.remote())) && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG) {
+PeerMessage message = PeerMessage.CODEC.decode(frame);
+if (message instanceof PeerMessage.CommittedSnapshot offer) { offered.add(offer.id()); }
+else if (message instanceof PeerMessage.FetchSnapshot fetch) { fetched.add(fetch.id()); }
+} });
 
-        away.host().start();
+away.host().disk().setHung("snapshots", true);
+away.host().start();
+scenario.waitSeconds(10);
 
-        scenario.awaitLog(away, "installed a snapshot");
-        assertThat(candidates).flatMap(scenario::logOf).noneMatch(line -> line.startsWith("elected"));
-        away.host().disk().setSlow(false);
-        scenario.healAndAudit();
-    }
-}
+assertThat(offered).hasSize(2);
+assertThat(fetched).hasSize(1);
+away.host().disk().setHung("snapshots", false);
+scenario.awaitLeader("oms-1");
+scenario.healAndAudit();
+} }

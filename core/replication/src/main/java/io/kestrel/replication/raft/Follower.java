@@ -263,9 +263,13 @@ final class Follower implements Role {
             if (log.has(offer.index(), offer.indexTerm())) {
                 installer.abandon();
                 history.commit(offer.index());
-            } else if (!installer.isFetchingOtherThan(offer.id()) || installer.idleNs(platform.nanoTime()) > settings.stuckDiskNs()) {
-// Several candidates may offer theirs, and would send the fetch back to its start in turn.
-installer.onOffer(via, offer.id()); } } }
+            } else if (!installer.isFetchingOtherThan(offer.id())
+                    || installer.idleNs(platform.nanoTime()) > settings.stuckDiskNs()) {
+                // Several candidates may offer theirs, and would send the fetch back to its start in turn.
+                installer.onOffer(via, offer.id());
+            }
+        }
+    }
 
     private void compare(long digestIndex, long digest, boolean vouched) {
         if (isShared(digestIndex)) {

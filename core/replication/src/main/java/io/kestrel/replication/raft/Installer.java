@@ -48,9 +48,11 @@ final class Installer {
         return partial != null;
     }
 
-    boolean isFetchingOtherThan(long snapshotId) { return partial != null && id != snapshotId; }
+    boolean isFetchingOtherThan(long snapshotId) {
+        return partial != null && id != snapshotId;
+    }
 
-/** Whether the state is being replaced in a way that must finish, before the log may change. */
+    /** Whether the state is being replaced in a way that must finish, before the log may change. */
     boolean isReplacing() {
         return restored != null || rewinding;
     }

@@ -95,7 +95,8 @@ final class Peers {
     }
 
     /** Where this node's last leader or {@link Tutor} has called from. Its log may not know yet. */
-Optional<Member> lastLeader() { return Optional.ofNullable(lastLeader);
+    Optional<Member> lastLeader() {
+        return Optional.ofNullable(lastLeader);
     }
 
     void onLeader(Member leader) {

@@ -79,6 +79,8 @@ final class Interpreter {
         } else if (command instanceof LogCommand.Fence fence) {
             stream = fence.stream();
             refusal = fence(fence);
+        } else if (command instanceof LogCommand.KeepRoll roll) {
+            senders.learn(roll.group(), roll.generation(), roll.lineage());
         } else if (command instanceof LogCommand.Trim trim) {
             trim(trim);
         } else if (command instanceof LogCommand.Call call) {

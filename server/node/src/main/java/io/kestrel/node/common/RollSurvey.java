@@ -17,12 +17,12 @@ import java.util.Set;
 import org.agrona.DirectBuffer;
 
 /**
- * Does the asking for a {@link Vetting}. Any node of a group that this one sends to can answer, with or without a leader, so
+ * Does the asking for a {@link Vetting}. Any node of a group of another kind can answer, with or without a leader, so
  * groups that lose power together do not wait for each other's elections.
  */
 public final class RollSurvey {
     /** Until they have started, the other nodes may be of a release that cannot answer. */
-    private static final int NEEDS_ANSWERS_SINCE_RULES = 6;
+    static final int SINCE_RULES = 6;
 
     /** Silent nodes get so long, since one of them may be the only one that remembers. */
     private static final long ROUND_NS = 1_000_000_000;
@@ -37,22 +37,31 @@ public final class RollSurvey {
     private final MachineAdapter adapter;
     private final Vetting vetting;
     private final Survey survey;
+    private final RollNotice notice;
     private final List<List<Member>> receivers;
     private final List<Member> asked;
     private final Set<Member> answered = new HashSet<>();
     private final Set<Member> intact = new HashSet<>();
+
+    /** A restore needs a leader of the bus when every other group is lost. So the bus goes ahead unanswered, and asks on. */
+    private final boolean goesAhead;
+
+    private boolean owed;
+private boolean enough;
     private long begunNs;
 
     public RollSurvey(CommonParts node) {
         ClusterConfig config = node.config();
         String kind = Streams.kind(node.group());
         group = node.group();
+        goesAhead = kind.equals("bus");
         generation = config.generation();
         adapter = node.adapter();
         vetting = node.replica().vetting();
         survey = new Survey(node.platform(), node.key());
+        notice = new RollNotice(node);
         receivers = config.replicatedGroups().stream()
-                .filter(other -> !kind.equals("bus") && !Streams.kind(other).equals(kind))
+                .filter(other -> !Streams.kind(other).equals(kind))
                 .map(config::members)
                 .toList();
         asked = receivers.stream().flatMap(List::stream).toList();
@@ -70,6 +79,9 @@ public final class RollSurvey {
         lag.forEachUnapplied(command -> {
             if (Codec.isOfKind(command, LogCommand.Fence.class)) {
                 senders.admit((LogCommand.Fence) LogCommand.CODEC.decode(command));
+            } else if (Codec.isOfKind(command, LogCommand.KeepRoll.class)) {
+                var roll = (LogCommand.KeepRoll) LogCommand.CODEC.decode(command);
+                senders.learn(roll.group(), roll.generation(), roll.lineage());
             }
         });
         return Answer.CODEC.encode(
@@ -78,8 +90,8 @@ public final class RollSurvey {
 
     /** Only while the machine is at rest. */
     public void poll(long nowNs) {
-        if (!vetting.isWanted(nowNs)) {
-            if (survey.isDue(nowNs)) {
+        notice.poll(nowNs);
+        if (!vetting.isWanted(nowNs) && !(owed && needsAnswers())) { if (survey.isDue(nowNs)) {
                 survey.stop(nowNs);
             }
             return;
@@ -88,17 +100,20 @@ public final class RollSurvey {
             begunNs = nowNs;
             answered.clear();
             intact.clear();
+enough = false;
             asked.forEach(this::ask);
         }
-        if ((answered.size() == asked.size() || nowNs - begunNs >= ROUND_NS) && isEnough()) {
-            vetting.onVetted();
-            survey.stop(nowNs);
-        }
-    }
+        if (answered.size() < asked.size() && nowNs - begunNs < ROUND_NS) {
+return; }
+if (enough || (vetting.isWanted(nowNs) && (goesAhead || !needsAnswers()))) {
+vetting.onVetted();
+owed = !enough;
+survey.stop(nowNs);
+} }
 
-    private boolean isEnough() {
-        return adapter.machine().rules().started() < NEEDS_ANSWERS_SINCE_RULES
-                || receivers.stream()
+private boolean needsAnswers() { return adapter.startedRules() >= SINCE_RULES; }
+
+private boolean hasMostOfAGroup() { return  receivers.stream()
                         .anyMatch(members ->
                                 2 * members.stream().filter(intact::contains).count() > members.size());
     }
@@ -110,6 +125,7 @@ public final class RollSurvey {
             answered.add(member);
             if (!answer.lostData()) {
                 intact.add(member);
+enough = hasMostOfAGroup();
             }
         });
     }

@@ -104,6 +104,8 @@ public final class Upkeep {
             refusal = replica.name() + " is not the leader";
         } else if (request instanceof NodeMessage.HoldInput hold) {
             refusal = hold(session, hold, reply);
+        } else if (request instanceof NodeMessage.KeepRoll roll) {
+            refusal = keepRoll(session, roll, reply);
         } else if (request instanceof NodeMessage.Skip) {
             refusal = "only the bus skips, and only in the cluster's own streams";
         } else {
@@ -150,6 +152,16 @@ public final class Upkeep {
         proposer.propose(
                 new LogCommand.Note(session.link.identity(), "held the input for " + millis + " ms"),
                 session.whileLeading(hold.call(), applied -> reply.accept(NOTHING)));
+        return "";
+    }
+
+    private String keepRoll(CallerSession session, NodeMessage.KeepRoll roll, Consumer<DirectBuffer> reply) {
+        if (adapter.machine().rules().started() < RollSurvey.SINCE_RULES) {
+            return "no roll can be kept until every member of " + group + " has been upgraded";
+        }
+        proposer.propose(
+                new LogCommand.KeepRoll(roll.group(), roll.generation(), roll.lineage()),
+                session.whileLeading(roll.call(), applied -> reply.accept(NOTHING)));
         return "";
     }
 

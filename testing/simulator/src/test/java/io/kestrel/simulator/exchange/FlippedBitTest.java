@@ -8,9 +8,6 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.replication.DivergedException;
-
-
-
 import io.kestrel.simulator.world.World;
 import io.kestrel.state.BadMemory;
 import java.util.ArrayList;
@@ -77,14 +74,16 @@ public class FlippedBitTest {
 
     @Test
     public void queriesAreAnsweredWhileFollowersRunAheadOfTheirLeader() {
-        leader.host().setStepNs(20 * World.MICROS);
-        for (int i = 0; i < 100; i++) {
-            exchange.traders().send(20);
-            exchange.query();
-            world.runFor(2 * World.MILLIS);
-        }
+        followers.forEach(follower -> world.network().delay(follower.host(), leader.host(), 20 * World.MILLIS));
+leader.host().disk().setHung("apply", true);
+// These are committed while the query's round is on its way.
+for (int i = 0; i < 4; i++) { exchange.topUp(); world.runFor(3 * World.MILLIS); }
+exchange.query();
+world.runFor(30 * World.MILLIS);
+leader.host().disk().setHung("apply", false);
 
-        exchange.await("all are answered", exchange.operator()::isIdle);
+assertThat(world.runUntil(exchange.operator()::isIdle, World.SECONDS / 2)).as("all are answered").isTrue();
+assertThat(leader.hasRole("leader")).isTrue();
         exchange.drainAndAudit();
         assertThat(diverged).isEmpty();
     }

@@ -234,7 +234,7 @@ public final class Reading {
 
     private void endChange() {
         source.onExpected();
-changed.clear();
+        changed.clear();
         changed.compact();
         unconfirmed.add(List.copyOf(untold));
         untold.clear();

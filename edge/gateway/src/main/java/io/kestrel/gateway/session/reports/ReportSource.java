@@ -55,9 +55,11 @@ public final class ReportSource implements NearFollower.Listener {
         return new Tap(++lastSubscription, stream, after, accounts, ranges, member::sendToSecond);
     }
 
-    void onExpected() { member.onExpected(); }
+    void onExpected() {
+        member.onExpected();
+    }
 
-boolean hasSecond() {
+    boolean hasSecond() {
         return member.hasSecond();
     }
 
