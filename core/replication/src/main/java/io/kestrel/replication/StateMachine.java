@@ -7,7 +7,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * What a group replicates. Commands are applied on the loop or on its {@link #worker}. Every other
- * call is on the loop, and all but {@link #release}, {@link #makeDurable}, {@link #startedRules} and {@link #onCommit} come only while
+ * call is on the loop, and all but {@link #release}, {@link #releaseAllBut}, {@link #makeDurable}, {@link #startedRules} and {@link #onCommit} come only while
  * that worker is idle.
  */
 public interface StateMachine {
@@ -49,6 +49,9 @@ public interface StateMachine {
 
     /** Makes known what has been delivered through this entry, because a majority has computed the same. */
     default void release(long index) {}
+
+    /** The same within a command that is unfinished, for all but so many of the latest deliveries. */
+    default void releaseAllBut(int deliveries) {}
 
     /** How far an answer goes, for a query that replicas in one state may cut short at different places. */
     default int extentOf(DirectBuffer answer) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.simulator.exchange.FlippedBitTest;
 import io.kestrel.simulator.exchange.SecondFollowerTest;
+import io.kestrel.simulator.exchange.SlicedEntryTest;
 import io.kestrel.simulator.exchange.SlowLinksTest;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -64,7 +65,9 @@ enum PlantedBug {
             "follower.syncedIndex >= index",
             () -> new RecoveryTest().aNodeThatHasForgottenTheSuccessorCannotHelpTheOldLeaderCommit()),
     QUERY_WITHOUT_A_QUORUM(
-            "node/common/LeaderDesk", "proposer.confirm(", "session.send(new NodeMessage.Reply(number, machine.onQuery(body))); proposer.confirm(",
+            "node/common/LeaderDesk",
+            "proposer.confirm(",
+            "session.send(new NodeMessage.Reply(number, machine.onQuery(body))); proposer.confirm(",
             () -> new FailoverTest().aDeposedLeaderAnswersNoQuery()),
     ELECTED_BEFORE_ITS_REPLAY(
             "replication/raft/Candidacy",
@@ -97,7 +100,9 @@ enum PlantedBug {
             "members >= 2",
             () -> new DivergenceTest().aLeaderThatDivergesPublishesNothingWrong(5)),
     ANSWER_FROM_A_STATE_THAT_IS_NOT_AGREED(
-            "node/common/LeaderDesk", "proposer.whenCorroborated(", "session.send(new NodeMessage.Reply(call, answer)); proposer.whenCorroborated(",
+            "node/common/LeaderDesk",
+            "proposer.whenCorroborated(",
+            "session.send(new NodeMessage.Reply(call, answer)); proposer.whenCorroborated(",
             () -> new DivergenceTest().aQueryThatReadsBeyondWhatIsAgreedWaits()),
     ANSWER_WITHOUT_A_SECOND_OPINION(
             "replication/raft/SecondOpinions",
@@ -134,6 +139,11 @@ enum PlantedBug {
             "!installer.isFetchingOtherThan(offer.id())",
             "true",
             () -> new TwoTutorsTest().aVoterThatTwoCandidatesOfferTheirSnapshotsFetchesOne()),
+    LONG_COMMAND_HELD_TO_ITS_END(
+            "replication/raft/Applier",
+            "agreedDelivery > 0",
+            "false",
+            () -> new SlicedEntryTest().aLongCommandIsAcceptedAndPublishesBeforeItEnds()),
     LOGGED_DIGESTS_IGNORED(
             "replication/digest/Agreement",
             "disputedIndex = Math.max(disputedIndex, logged.index);",

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.replication.raft.PeerMessage;
 import io.kestrel.simulator.exchange.SimReplica;
-import io.kestrel.simulator.world.World;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,21 +24,27 @@ class TwoTutorsTest {
         candidates.forEach(scenario::snapshot);
         leader.host().crash();
         Set<Long> offered = new HashSet<>();
-Set<Long> fetched = new HashSet<>();
-scenario.world.trace().onSend((link, frame) -> {
-if (scenario.group("oms-1").hosts().containsAll(List.of(link.local(), link.remote())) && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG) {
-PeerMessage message = PeerMessage.CODEC.decode(frame);
-if (message instanceof PeerMessage.CommittedSnapshot offer) { offered.add(offer.id()); }
-else if (message instanceof PeerMessage.FetchSnapshot fetch) { fetched.add(fetch.id()); }
-} });
+        Set<Long> fetched = new HashSet<>();
+        scenario.world.trace().onSend((link, frame) -> {
+            if (scenario.group("oms-1").hosts().containsAll(List.of(link.local(), link.remote()))
+                    && (frame.getByte(0) & 0xFF) < NodeMessage.FIRST_TAG) {
+                PeerMessage message = PeerMessage.CODEC.decode(frame);
+                if (message instanceof PeerMessage.CommittedSnapshot offer) {
+                    offered.add(offer.id());
+                } else if (message instanceof PeerMessage.FetchSnapshot fetch) {
+                    fetched.add(fetch.id());
+                }
+            }
+        });
 
-away.host().disk().setHung("snapshots", true);
-away.host().start();
-scenario.waitSeconds(10);
+        away.host().disk().setHung("snapshots", true);
+        away.host().start();
+        scenario.waitSeconds(10);
 
-assertThat(offered).hasSize(2);
-assertThat(fetched).hasSize(1);
-away.host().disk().setHung("snapshots", false);
-scenario.awaitLeader("oms-1");
-scenario.healAndAudit();
-} }
+        assertThat(offered).hasSize(2);
+        assertThat(fetched).hasSize(1);
+        away.host().disk().setHung("snapshots", false);
+        scenario.awaitLeader("oms-1");
+        scenario.healAndAudit();
+    }
+}

@@ -28,6 +28,7 @@ public final class Agreement {
     }
 
     public final Trail trail = new Trail();
+    public final Slices slices;
 
     private final String name;
     private final Membership membership;
@@ -44,6 +45,7 @@ public final class Agreement {
     public Agreement(String name, Membership membership) {
         this.name = name;
         this.membership = membership;
+        this.slices = new Slices(name, membership);
     }
 
     /** The last check at which a majority had this node's digest. */

@@ -49,6 +49,7 @@ final class Applier {
     /** Where each stretch ends that is delivered and not yet released. */
     private final LongArrayQueue held = new LongArrayQueue();
 
+    private long deliveries;
     private long releasedIndex;
     private long appliedIndex;
     private long foreseenIndex;
@@ -129,6 +130,10 @@ final class Applier {
         releasedIndex = held.isEmpty() ? appliedIndex : releasedIndex;
         if (releasedIndex > before) {
             machine.release(releasedIndex);
+        }
+        long agreedDelivery = agreement.slices.takeAgreed(releasedIndex);
+        if (agreedDelivery > 0) {
+            machine.releaseAllBut((int) (deliveries - agreedDelivery));
         }
     }
 
@@ -297,6 +302,17 @@ final class Applier {
         staysWithWorker = share.isLarge(stretch.startNs + stretch.spentNs, cost.spentNs());
         held.addLong(appliedIndex);
         machine.deliver();
+        deliveries++;
+        if (paused) {
+            sharePauses();
+        }
+    }
+
+    private void sharePauses() {
+        agreement.slices.onOwn(appliedIndex, stretch.pauses.getLong(stretch.pauses.size() - 1), deliveries);
+        if (machine.startedRules() >= PeerMessage.AGREEING_SINCE_RULES) {
+            peers.accept(new PeerMessage.Pauses(appliedIndex, stretch.pauses));
+        }
     }
 
     private void check(LogEntry entry) {

@@ -140,6 +140,8 @@ public final class PeerInbox {
             }
         } else if (message instanceof PeerMessage.Digest digest) {
             agreement.onPeerDigest(from, digest.index(), digest.digest());
+        } else if (message instanceof PeerMessage.Pauses pauses) {
+            agreement.slices.onPeer(from, pauses.index(), pauses.digests());
         } else if (message instanceof PeerMessage.AskOpinion ask) {
             opinions.onAsk(link, ask);
         } else if (message instanceof PeerMessage.Opinion opinion) {
@@ -189,6 +191,7 @@ public final class PeerInbox {
     private static boolean isMembersWord(PeerMessage message) {
         return message instanceof PeerMessage.Ack
                 || message instanceof PeerMessage.Digest
+                || message instanceof PeerMessage.Pauses
                 || message instanceof PeerMessage.Opinion
                 || message instanceof PeerMessage.Fitness
                 || message instanceof PeerMessage.Reach

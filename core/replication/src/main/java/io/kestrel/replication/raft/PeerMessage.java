@@ -13,6 +13,9 @@ import org.agrona.DirectBuffer;
 public sealed interface PeerMessage {
     Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
 
+    /** Until these rules have started, a member may be of a release that knows neither {@link AskOpinion} nor {@link Pauses}. */
+    int AGREEING_SINCE_RULES = 6;
+
     /**
      * Opens a link, so that a node at a wrong address is noticed. It is answered by another, and sent again when the
      * sender's roll or proofs change. So it speaks for every request for a vote and every append that follows it.
@@ -175,6 +178,10 @@ public sealed interface PeerMessage {
 
     @Tag(12)
     record Digest(long index, long digest) implements PeerMessage {}
+
+    /** The sender's quick digests at further pauses of a command. See {@link io.kestrel.replication.digest.Slices}. */
+    @Tag(25)
+    record Pauses(long index, List<Long> digests) implements PeerMessage {}
 
     /** Tests an idle link, which could otherwise swallow digests and votes without anyone noticing. */
     @Tag(13)

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * the commit index, which none can have passed.
  */
 final class SecondOpinions {
-    /** Until they have started, a member may be of a release that cannot be asked. */
-    private static final int SINCE_RULES = 6;
 
     /** In place of an index, for a state in the middle of a command. */
     private static final long MIDWAY = -1;
@@ -81,7 +79,7 @@ final class SecondOpinions {
     void seek(DirectBuffer query, DirectBuffer answer, BooleanSupplier wanted, ObjLongConsumer<DirectBuffer> done) {
         applier.settle();
         long index = applier.appliedIndex();
-        if (machine.startedRules() < SINCE_RULES || history.membership.majority() == 1) {
+        if (machine.startedRules() < PeerMessage.AGREEING_SINCE_RULES || history.membership.majority() == 1) {
             done.accept(answer, index);
             return;
         }

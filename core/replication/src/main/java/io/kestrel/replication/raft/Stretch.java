@@ -6,6 +6,7 @@ import io.kestrel.replication.StateMachine;
 import io.kestrel.replication.digest.Trail;
 import io.kestrel.replication.log.LogEntry;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A run of committed commands that are applied in one go, by the loop or by the thread that it hands them to. */
@@ -21,6 +22,9 @@ final class Stretch implements Worker.Job {
 
     /** The last command that this stretch brought to its end, or 0. */
     long finishedIndex;
+
+    /** The quick digest at each pause of a command that it has left unfinished. */
+    final LongArrayList pauses = new LongArrayList();
 
     private final Platform platform;
     private final StateMachine machine;
@@ -47,6 +51,7 @@ final class Stretch implements Worker.Job {
         startNs = platform.nanoTime();
         bytes = 0;
         finishedIndex = 0;
+        pauses.clear();
         do {
             if (machine.isPaused()) {
                 machine.resume();
@@ -56,7 +61,10 @@ final class Stretch implements Worker.Job {
                 lastTimeMs = entry.timeMs();
                 machine.apply(++lastIndex, lastTimeMs, entry.payload());
             }
-            if (!machine.isPaused()) {
+            if (machine.isPaused()) {
+                pauses.addLong(machine.quickDigest());
+            } else {
+                pauses.clear();
                 finishedIndex = lastIndex;
                 trail.record(lastIndex, machine.quickDigest());
             }

@@ -200,21 +200,32 @@ public final class MachineAdapter implements StateMachine {
     @Override
     public void release(long index) {
         while (!held.isEmpty() && held.getFirst().index <= index) {
-            Delivery next = held.removeFirst();
-            next.outputs.forEach(PendingOutputs.Written::release);
-            for (Applied applied : next.commands) {
-                appliedIndex = applied.index();
-                if (applied.inlet() != null) {
-                    inlets.put(applied.inlet().name(), new Inlet(applied.inlet()));
-                }
-                observer.onApplied(applied);
-            }
-            if (next.inlets != null) {
-                copyInlets(next.inlets);
-            }
-            next.waiting.forEach(Runnable::run);
+            releaseNext();
         }
         observer.onReleased(index);
+    }
+
+    @Override
+    public void releaseAllBut(int deliveries) {
+        while (held.size() > deliveries) {
+            releaseNext();
+        }
+    }
+
+    private void releaseNext() {
+        Delivery next = held.removeFirst();
+        next.outputs.forEach(PendingOutputs.Written::release);
+        for (Applied applied : next.commands) {
+            appliedIndex = applied.index();
+            if (applied.inlet() != null) {
+                inlets.put(applied.inlet().name(), new Inlet(applied.inlet()));
+            }
+            observer.onApplied(applied);
+        }
+        if (next.inlets != null) {
+            copyInlets(next.inlets);
+        }
+        next.waiting.forEach(Runnable::run);
     }
 
     @Override

@@ -47,7 +47,7 @@ public final class RollSurvey {
     private final boolean goesAhead;
 
     private boolean owed;
-private boolean enough;
+    private boolean enough;
     private long begunNs;
 
     public RollSurvey(CommonParts node) {
@@ -91,7 +91,8 @@ private boolean enough;
     /** Only while the machine is at rest. */
     public void poll(long nowNs) {
         notice.poll(nowNs);
-        if (!vetting.isWanted(nowNs) && !(owed && needsAnswers())) { if (survey.isDue(nowNs)) {
+        if (!vetting.isWanted(nowNs) && !(owed && needsAnswers())) {
+            if (survey.isDue(nowNs)) {
                 survey.stop(nowNs);
             }
             return;
@@ -100,22 +101,27 @@ private boolean enough;
             begunNs = nowNs;
             answered.clear();
             intact.clear();
-enough = false;
+            enough = false;
             asked.forEach(this::ask);
         }
         if (answered.size() < asked.size() && nowNs - begunNs < ROUND_NS) {
-return; }
-if (enough || (vetting.isWanted(nowNs) && (goesAhead || !needsAnswers()))) {
-vetting.onVetted();
-owed = !enough;
-survey.stop(nowNs);
-} }
+            return;
+        }
+        if (enough || (vetting.isWanted(nowNs) && (goesAhead || !needsAnswers()))) {
+            vetting.onVetted();
+            owed = !enough;
+            survey.stop(nowNs);
+        }
+    }
 
-private boolean needsAnswers() { return adapter.startedRules() >= SINCE_RULES; }
+    private boolean needsAnswers() {
+        return adapter.startedRules() >= SINCE_RULES;
+    }
 
-private boolean hasMostOfAGroup() { return  receivers.stream()
-                        .anyMatch(members ->
-                                2 * members.stream().filter(intact::contains).count() > members.size());
+    private boolean hasMostOfAGroup() {
+        return receivers.stream()
+                .anyMatch(
+                        members -> 2 * members.stream().filter(intact::contains).count() > members.size());
     }
 
     private void ask(Member member) {
@@ -125,7 +131,7 @@ private boolean hasMostOfAGroup() { return  receivers.stream()
             answered.add(member);
             if (!answer.lostData()) {
                 intact.add(member);
-enough = hasMostOfAGroup();
+                enough = hasMostOfAGroup();
             }
         });
     }

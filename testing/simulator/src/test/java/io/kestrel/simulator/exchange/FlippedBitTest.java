@@ -75,15 +75,20 @@ public class FlippedBitTest {
     @Test
     public void queriesAreAnsweredWhileFollowersRunAheadOfTheirLeader() {
         followers.forEach(follower -> world.network().delay(follower.host(), leader.host(), 20 * World.MILLIS));
-leader.host().disk().setHung("apply", true);
-// These are committed while the query's round is on its way.
-for (int i = 0; i < 4; i++) { exchange.topUp(); world.runFor(3 * World.MILLIS); }
-exchange.query();
-world.runFor(30 * World.MILLIS);
-leader.host().disk().setHung("apply", false);
+        leader.host().disk().setHung("apply", true);
+        // These are committed while the query's round is on its way.
+        for (int i = 0; i < 4; i++) {
+            exchange.topUp();
+            world.runFor(3 * World.MILLIS);
+        }
+        exchange.query();
+        world.runFor(30 * World.MILLIS);
+        leader.host().disk().setHung("apply", false);
 
-assertThat(world.runUntil(exchange.operator()::isIdle, World.SECONDS / 2)).as("all are answered").isTrue();
-assertThat(leader.hasRole("leader")).isTrue();
+        assertThat(world.runUntil(exchange.operator()::isIdle, World.SECONDS / 2))
+                .as("all are answered")
+                .isTrue();
+        assertThat(leader.hasRole("leader")).isTrue();
         exchange.drainAndAudit();
         assertThat(diverged).isEmpty();
     }

@@ -9,21 +9,21 @@ import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Request;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
+import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-class SlicedEntryTest {
+public class SlicedEntryTest {
     /** Cancelling these takes longer than a query's way to the leader and round its followers. */
     private static final int ORDERS = 300_000;
 
     @Test
     void aQuerySeesAllOfAMassCancelThatWasCommittedBeforeIt() {
         TradingFloor floor = new TradingFloor();
-        Seat seat = floor.logOn(
-                TradingFloor.FIRST_ACCOUNT, TraderOptions.DEFAULT.withMaxUnanswered(ORDERS), TradingFloor.WATCHED);
-        seat.order(ORDERS, true, GTC);
-        floor.await("the orders rest", () -> seat.session.unanswered() == 0);
+        Seat seat = withManyOrders(floor);
         List<BookCall.Page> pages = new ArrayList<>();
         askForBids(floor, pages);
         floor.await("the operator knows the leader", () -> !pages.isEmpty());
@@ -36,12 +36,47 @@ class SlicedEntryTest {
                 askForBids(floor, pages);
             }
         });
-        Request cancelAll = TradingFloor.request(true, GTC);
-        cancelAll.action = Action.CANCEL_ALL;
-        assertThat(seat.session.send(cancelAll)).isPositive();
+        cancelAll(seat);
         floor.await("the query is answered", () -> !pages.isEmpty());
 
         assertThat(pages.get(0)).isEqualTo(new BookCall.Page(0, List.of(), false));
+    }
+
+    @Test
+    public void aLongCommandIsAcceptedAndPublishesBeforeItEnds() {
+        TradingFloor floor = new TradingFloor();
+        Seat seat = withManyOrders(floor);
+        SimReplica leader = floor.exchange.awaitLeader(floor.exchange.group("matching-1"));
+        floor.exchange.group("matching-1").hosts().forEach(host -> host.setStepNs(World.MILLIS / 2));
+        Set<String> early = new HashSet<>();
+        floor.exchange.wiretap().listen((link, message) -> {
+            if (link.local().equals(leader.host())
+                    && message instanceof NodeMessage.Append append
+                    && append.block().count() > 0
+                    && leader.machine().isPaused()) {
+                early.add(append.stream());
+            }
+        });
+
+        cancelAll(seat);
+        floor.await("it is accepted", () -> seat.session.unanswered() == 0);
+        floor.await("it has ended", () -> !leader.machine().isPaused());
+
+        assertThat(early).containsExactlyInAnyOrder("receipts-1-1", "results-1");
+    }
+
+    private static Seat withManyOrders(TradingFloor floor) {
+        Seat seat = floor.logOn(
+                TradingFloor.FIRST_ACCOUNT, TraderOptions.DEFAULT.withMaxUnanswered(ORDERS), TradingFloor.WATCHED);
+        seat.order(ORDERS, true, GTC);
+        floor.await("the orders rest", () -> seat.session.unanswered() == 0);
+        return seat;
+    }
+
+    private static void cancelAll(Seat seat) {
+        Request cancelAll = TradingFloor.request(true, GTC);
+        cancelAll.action = Action.CANCEL_ALL;
+        assertThat(seat.session.send(cancelAll)).isPositive();
     }
 
     private static void askForBids(TradingFloor floor, List<BookCall.Page> pages) {
