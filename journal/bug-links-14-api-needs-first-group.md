@@ -12,4 +12,4 @@
 
 **Cost.** In such an outage, calls wait 250 ms about once a second.
 
-**Not looked into.** The tester saw once that a feed which was restarted in this outage refused subscriptions. Its `Directory` also asks only one group.
+Feeds had [the same bug](bug-doors-3-8-9-feeds-that-are-cut-off.md).

@@ -11,12 +11,15 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.gateway.session.listing.Listed;
 import org.agrona.DirectBuffer;
 
 /** One loop's copy of the instruments. However many connections wait for it to be refreshed, it asks ten times a second. */
 final class Directory {
     private static final long GAP_NS = 100_000_000;
     private static final long PATIENCE_NS = 3_000_000_000L;
+    private static final long OUTDATED_NS = 10_000_000_000L;
 
     /** Hears once whether the copy now has all that was listed before it asked. */
     interface Waiter {
@@ -25,16 +28,36 @@ final class Directory {
 
     private record Wait(Waiter waiter, long sinceNs) {}
 
-    final Listings listings = new Listings(this::call);
+    final Listings listings;
 
-    private final Caller caller;
+    private final AnyGroup groups;
     private final Queue<Wait> waits = new ArrayDeque<>();
     private boolean refreshing;
     private long askedNs;
+    private volatile boolean outdated;
 
-    Directory(Platform platform, List<Member> omsMembers, Key key) {
-        caller = new Caller(platform, omsMembers, key);
+    Directory(Platform platform, ClusterConfig config, Key key) {
+        groups = new AnyGroup(platform, config, key);
+        listings = new Listings(groups);
         askedNs = platform.nanoTime() - GAP_NS;
+    }
+
+    void onGrowth(ClusterConfig grown) {
+        groups.onGrowth(grown);
+    }
+
+    /** Whether any symbol may have gone to another instrument long since. Any thread may ask. */
+    boolean isOutdated() {
+        return outdated;
+    }
+
+    /** {@link Listed#UNKNOWN} while the copy is outdated. */
+    Listed of(String symbol) {
+        return outdated ? Listed.UNKNOWN : listings.of(symbol);
+    }
+
+    boolean mayBeStale(String symbol) {
+        return outdated || listings.mayBeStale(symbol);
     }
 
     void refresh(Waiter waiter, long nowNs) {
@@ -42,14 +65,19 @@ final class Directory {
     }
 
     boolean poll(long nowNs) {
-        caller.poll(nowNs);
+        groups.poll(nowNs);
         listings.poll(nowNs);
+        if (!outdated && groups.waitedNs(nowNs) > OUTDATED_NS) {
+            outdated = true;
+            listings.refresh(() -> outdated = false);
+        }
         release(nowNs - PATIENCE_NS, false);
         if (!waits.isEmpty() && !refreshing && nowNs - askedNs >= GAP_NS) {
             refreshing = true;
             askedNs = nowNs;
             listings.refresh(() -> {
                 refreshing = false;
+                outdated = false;
                 release(nowNs, true);
             });
         }
@@ -60,19 +88,5 @@ final class Directory {
         while (!waits.isEmpty() && waits.element().sinceNs - beforeNs <= 0) {
             waits.remove().waiter.onRefreshed(fresh);
         }
-    }
-
-    private void call(OmsCall query, Consumer<OmsReply> answer) {
-        caller.call(true, OmsCall.CODEC.encode(query), new Caller.Answer() {
-            @Override
-            public void onReply(DirectBuffer body) {
-                answer.accept(OmsReply.CODEC.decode(body));
-            }
-
-            @Override
-            public void onRejected(String cause) {
-                answer.accept(new OmsReply.Failed(cause));
-            }
-        });
     }
 }

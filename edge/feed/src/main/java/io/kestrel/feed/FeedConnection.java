@@ -168,7 +168,7 @@ final class FeedConnection extends ChannelInboundHandlerAdapter
                 JsonFields message = JsonFields.parse(waiting.element());
                 String type = message.type();
                 boolean inDoubt = type.equals("get_instruments")
-                        || (message.has("symbol") && directory.listings.mayBeStale(message.peekSymbol()));
+                        || (message.has("symbol") && directory.mayBeStale(message.peekSymbol()));
                 if (inDoubt && covered == 0) {
                     refreshing = true;
                     covered = waiting.size();
@@ -193,7 +193,7 @@ final class FeedConnection extends ChannelInboundHandlerAdapter
             return;
         }
         switch (type) {
-            case "subscribe", "unsubscribe" -> subscriptions.take(type, message, directory.listings::of);
+            case "subscribe", "unsubscribe" -> subscriptions.take(type, message, directory::of);
             case "get_instruments" -> {
                 int after = (int) message.number("after", 0, Instrument.MAX_ID, 0);
                 message.requireNoMore();

@@ -23,6 +23,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import io.kestrel.config.ClusterConfig;
 import org.jspecify.annotations.Nullable;
 
 /** A feed's WebSocket port, whose connections are dealt to its loops in turn. It needs TLS unless it is on loopback. */
@@ -51,14 +52,26 @@ public final class FeedServer {
     }
 
     /** Call it on the loop, for each one before {@link #listen}. */
-    public Distributor serveOn(EventLoop loop, WatchedBooks market, List<Member> omsMembers, Key key) {
+    public Distributor serveOn(EventLoop loop, WatchedBooks market, ClusterConfig config, Key key) {
         Lane lane = new Lane(
                 loop,
-                new Directory(loop, omsMembers, key),
+                new Directory(loop, config, key),
                 market.distributeOn(loop, subscriptions, Distributor.ALONE_NS));
         loop.add(lane.directory::poll);
         lanes.add(lane);
         return lane.distributor;
+    }
+
+    /** Learns of the order-management groups that are new in the cluster's file. Any thread may call it. */
+    public void onGrowth(ClusterConfig grown) {
+        lanes.forEach(lane -> lane.loop.execute(() -> lane.directory.onGrowth(grown)));
+    }
+
+    /** Why subscribers are refused, or empty. Any thread may ask. */
+    public String trouble() {
+        return lanes.stream().anyMatch(lane -> lane.directory.isOutdated())
+                ? "order management does not say what is listed"
+                : "";
     }
 
     /** Returns once the port is open. Call it on none of the loops. */

@@ -75,7 +75,7 @@ final class GroupBooks {
     /** Returns whether changes are waiting. */
     boolean poll(long nowNs) {
         boolean more = feed.poll(nowNs);
-        if (books == 0 || feed.era().isPresent()) {
+        if (feed.era().isPresent()) {
             ledNs = nowNs;
         }
         if (backfill != null) {

@@ -67,8 +67,8 @@ final class TradesView implements ChannelView {
         if (now.isEmpty()) {
             return null;
         }
-        // An ID that another group's stream gave for this symbol means nothing in this one. Eras fit 32 bits.
-        knownEra = now.getAsLong() + (listed.changedGroup() ? (long) listed.matchingGroup() << Integer.SIZE : 0);
+        // A process that has yet to hear of a new listing goes on giving IDs for the old one. Eras fit 32 bits.
+        knownEra = now.getAsLong() + (listed.relisted() ? (long) listed.id() << Integer.SIZE : 0);
         publish();
         if (!(from instanceof PageStart.AfterTrade after)) {
             return SubscriberPage.Part.only(message(List.of(), tape.lastId()));
@@ -76,7 +76,7 @@ final class TradesView implements ChannelView {
         long afterId = FoldedNumbers.unfold(after.id(), tape.lastId());
         boolean late = waitedNs > PATIENCE_NS;
         if (after.era() != knownEra || Generations.of(afterId) != Generations.of(tape.lastId())) {
-            return new SubscriberPage.Gap((listed.changedGroup() ? "the symbol has been listed anew, or " : "")
+            return new SubscriberPage.Gap((listed.relisted() ? "the symbol has been listed anew, or " : "")
                     + "the venue has been recovered since that ID was given");
         } else if (afterId > tape.lastId()) {
             return late ? new SubscriberPage.Gap("the stream has not reached that ID") : null;

@@ -89,9 +89,9 @@ class TradesViewTest {
     }
 
     @Test
-    void anIdFromTheSymbolsFormerGroupIsAGap() {
+    void anIdFromTheSymbolsFormerInstrumentIsAGap() {
         Listed old = Books.LISTED;
-        var moved = new Listed(1, "A/B", "A/B", old.priceStep(), old.quantityStep(), 1, 2, false, true);
+        var moved = new Listed(2, "A/B", "A/B", old.priceStep(), old.quantityStep(), 1, 1, false, true);
         var relisted = new TradesView(moved, tape, () -> OptionalLong.of(0), frame -> {});
         tradeThrough(1_010);
 

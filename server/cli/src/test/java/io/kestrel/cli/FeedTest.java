@@ -21,10 +21,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import io.kestrel.operations.Cluster;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Feeds, as real processes. */
 class FeedTest {
+    private static final String SUBSCRIBE = "{'type':'subscribe','symbol':'I1'}";
+
     @TempDir
     Path dir;
 
@@ -99,6 +102,52 @@ class FeedTest {
                         "the feed to say that it is stale",
                         status -> status.node("feed-2").note().contains("behind matching"));
             }
+        }
+    }
+
+    @Test
+    void itLearnsTheListingsFromAnyGroupAndServesNoSymbolThatNoneVouchesFor() throws Exception {
+        try (var test = new TestCluster(dir.resolve("cluster"));
+                Cluster cluster = test.up("--replicas 1 --oms-groups 2 --feeds 1").open()) {
+            test.process("oms-1-a").kill();
+            try (JsonTrader json = connect(cluster)) {
+                awaitBook(json);
+
+                test.process("oms-2-a").kill();
+                test.awaitStatus("the feed to say so", status -> status.node("feed-1").note().contains("what is listed"));
+                json.expect("{'type':'book_gap'}");
+                json.send(SUBSCRIBE).expect("{'type':'failed'}");
+
+                test.ok("start oms-1-a");
+                awaitBook(json);
+            }
+        }
+    }
+
+    @Test
+    void itIsNotReadyUntilMatchingIsBackAlthoughItsSubscriptionsHaveEnded() throws Exception {
+        try (var test = new TestCluster(dir.resolve("cluster"));
+                Cluster cluster = test.up("--replicas 1 --feeds 1").open();
+                JsonTrader json = connect(cluster)) {
+            awaitBook(json);
+            test.process("matching-1-a").kill();
+            json.expect("{'type':'book_gap'}");
+            test.awaitStatus("the feed to be stale", status -> status.node("feed-1").note().contains("behind matching"));
+
+            test.ok("start matching-1-a");
+            test.awaitStatus("the feed to be ready", status -> !status.node("feed-1").note().contains("behind matching"));
+        }
+    }
+
+    private static JsonTrader connect(Cluster cluster) throws Exception {
+        return new JsonTrader(
+                HttpClient.newHttpClient(),
+                "ws://127.0.0.1:" + cluster.config().node("feed-1").ports().webSocket());
+    }
+
+    private static void awaitBook(JsonTrader json) throws Exception {
+        for (int tries = 1; !json.send(SUBSCRIBE).expect("{'symbol':'I1'}").get("type").asText().equals("book_snapshot"); tries++) {
+            assertThat(tries).as("refused subscriptions").isLessThan(15);
         }
     }
 

@@ -11,6 +11,7 @@ import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.OpenFiles;
 import io.kestrel.platform.real.cores.Urgency;
 import java.io.IOException;
+import java.util.function.Supplier;
 import java.util.List;
 
 /** Runs a feed: a loop that reads the books, and loops for subscribers. It checks no subscriber's key, so only its own is used. */
@@ -33,20 +34,22 @@ final class FeedProcess {
         for (int i = 0; i < loopCount(start.config(), node); i++) {
             EventLoop loop = start.loop().sibling(node.name() + "." + i);
             Distributor distributor =
-                    loop.call(() -> server.serveOn(loop, market, start.config().members("oms-1"), start.key()));
+                    loop.call(() -> server.serveOn(loop, market, start.config(), start.key()));
             start.probes().add(loop, distributor::measure);
         }
+        start.watch().onGrowth(reader, server::onGrowth);
+        Supplier<String> trouble = () -> server.trouble().isEmpty() ? market.trouble() : server.trouble();
         start.probes().add(reader, readings -> {
             market.measure(readings);
             server.measure(readings);
-            readings.readyIf(market.trouble().isEmpty());
+            readings.readyIf(trouble.get().isEmpty());
         });
         EventLoop first = start.loop();
         server.listen(
                 first,
                 node.listening(node.ports().webSocket()),
                 start.cluster().secrets().nodeTls(node));
-        start.answerStatus(NodeConfig.FEED, market::trouble, revoked);
+        start.answerStatus(NodeConfig.FEED, trouble::get, revoked);
         start.serve(revoked);
     }
 

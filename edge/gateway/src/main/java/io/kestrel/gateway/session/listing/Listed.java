@@ -12,7 +12,7 @@ import java.math.RoundingMode;
  *
  * @param symbol what a request calls it today
  * @param tradedAs the symbol that it was listed with, which its reports keep after another instrument has taken that
- * @param changedGroup whether an instrument of another matching group had its symbol before it
+ * @param relisted whether another instrument had its symbol before it
  */
 public record Listed(
         int id,
@@ -23,7 +23,7 @@ public record Listed(
         int base,
         int matchingGroup,
         boolean retired,
-        boolean changedGroup) {
+        boolean relisted) {
     /** Stands for a symbol that is not listed. Order management refuses its ID. */
     public static final Listed UNKNOWN = new Listed(0, "?", "?", Step.ONE, Step.ONE, 0, 0, false, false);
 
@@ -31,7 +31,7 @@ public record Listed(
         return of(one, one.symbol(), false, false);
     }
 
-    static Listed of(Instrument one, String tradedAs, boolean retired, boolean changedGroup) {
+    static Listed of(Instrument one, String tradedAs, boolean retired, boolean relisted) {
         return new Listed(
                 one.id(),
                 one.symbol(),
@@ -41,7 +41,7 @@ public record Listed(
                 one.base(),
                 one.matchingGroup(),
                 retired,
-                changedGroup);
+                relisted);
     }
 
     public BigDecimal tick() {

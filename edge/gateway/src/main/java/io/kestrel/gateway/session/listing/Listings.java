@@ -178,15 +178,12 @@ public final class Listings {
             page.moves().forEach(move -> heirs.put(move.from(), move.to()));
             page.listings().forEach(listing -> listings.put(listing.instrument().id(), listing));
         }
-        Set<Integer> changedGroup = new HashSet<>();
+        Set<Integer> relisted = new HashSet<>(heirs.values());
         Map<Integer, String> tradedAs = new HashMap<>();
         listings.forEach((id, listing) -> {
             Instrument holder = listing.instrument();
             while (heirs.containsKey(holder.id())) {
                 holder = requireNonNull(listings.get(heirs.get(holder.id()))).instrument();
-                if (holder.matchingGroup() != listing.instrument().matchingGroup()) {
-                    changedGroup.add(holder.id());
-                }
             }
             tradedAs.put(id, holder.symbol());
         });
@@ -194,7 +191,7 @@ public final class Listings {
                 listing.instrument(),
                 requireNonNull(tradedAs.get(id)),
                 listing.terms().retired(),
-                changedGroup.contains(id))));
+                relisted.contains(id))));
     }
 
     void add(Listed listed) {

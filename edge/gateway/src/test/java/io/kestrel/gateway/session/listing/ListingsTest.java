@@ -58,15 +58,15 @@ class ListingsTest {
     }
 
     @Test
-    void everyLaterHolderOfASymbolKnowsThatItHasChangedGroup() {
+    void everyLaterHolderOfASymbolKnowsThatItIsNotTheFirst() {
         symbols.addAll(List.of("RETIRED.1", "RETIRED.2", "RETIRED.3", "RETIRED.4", "A"));
         moves.addAll(List.of(new SymbolMove(1, 2), new SymbolMove(2, 3), new SymbolMove(3, 4), new SymbolMove(4, 5)));
         inSecondGroup = 3;
         listings.refresh(() -> {});
 
-        assertThat(listings.after(0).filter(Listed::changedGroup))
+        assertThat(listings.after(0).filter(Listed::relisted))
                 .map(Listed::id)
-                .containsExactly(3, 4, 5);
+                .containsExactly(2, 3, 4, 5);
     }
 
     private OmsReply pageOf(int id) {
