@@ -3,6 +3,9 @@ package io.kestrel.fix;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
+import io.kestrel.protocol.TraderMessage;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecType;
@@ -19,6 +22,9 @@ final class DropCopy {
     private final Replies replies;
     private final String statusIdStart;
     private long statuses;
+
+    /** The latest order of a snapshot, until it is known whether another follows. */
+    private OmsReply.@Nullable Order held;
 
     /** Nothing counts an account's drop copies, so a {@code random} number keeps the ExecIDs of their statuses apart. */
     DropCopy(ExecutionReports executions, long random) {
@@ -38,9 +44,26 @@ final class DropCopy {
         return message;
     }
 
-    /** Its ExecID ends with the report that the session goes on after, so a firm can resume from it as from any other. */
-    Reply status(OmsReply.Order order, long lastReport) {
-        return replies.statusOfForeign(order, statusIdStart + ++statuses + "-", lastReport);
+    /**
+     * The last status's ExecID ends with the report that the session goes on after, so a firm can resume from it as from any other.
+     * The others end with 0, so that a firm which lacks the rest starts again.
+     */
+    void onSnapshot(TraderMessage.Snapshot part, Consumer<Supplier<Reply>> out) {
+        for (OmsReply.Order order : part.orders()) {
+            release(0, out);
+            held = order;
+        }
+        if (!part.more()) {
+            release(part.lastReport(), out);
+        }
+    }
+
+    private void release(long lastReport, Consumer<Supplier<Reply>> out) {
+        OmsReply.Order order = held;
+        if (order != null) {
+            held = null;
+            out.accept(() -> replies.statusOfForeign(order, statusIdStart + ++statuses + "-", lastReport));
+        }
     }
 
     private Reply onEntry(Report report) {

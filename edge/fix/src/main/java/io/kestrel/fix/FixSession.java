@@ -232,7 +232,7 @@ final class FixSession extends ApplicationAdapter {
     void onSnapshot(TraderMessage.Snapshot part) {
         DropCopy copy = dropCopy;
         if (copy != null) {
-            part.orders().forEach(order -> chores.add(() -> send(copy.status(order, part.lastReport()))));
+            copy.onSnapshot(part, status -> chores.add(() -> send(status.get())));
             return;
         }
         for (OmsReply.Order order : part.orders()) {
