@@ -137,7 +137,9 @@ public sealed interface OmsReply {
             long lastRequest,
             long lastReport,
             long streamId,
-            @Since(6) boolean undescribed) implements OmsReply {}
+            @Since(6) boolean undescribed,
+            @Since(6) boolean heldByBroker)
+            implements OmsReply {}
 
     /** The last request and report of each account from this one on, with none left out. Both are zero if the group has none. */
     @Tag(27)

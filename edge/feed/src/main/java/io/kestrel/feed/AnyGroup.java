@@ -65,7 +65,9 @@ final class AnyGroup implements Listings.Source {
     /** A new group gets the market before its first account, and one that was away may lack the latest listing. */
     private void askLater(Caller group, Question question) {
         ask(group, new OmsCall.GetVenue(), state -> {
-            if (state instanceof OmsReply.Venue venue && !venue.accounts().isEmpty() && venue.instruments() >= instruments) {
+            if (state instanceof OmsReply.Venue venue
+                    && !venue.accounts().isEmpty()
+                    && venue.instruments() >= instruments) {
                 ask(group, question.call, reply -> finish(question, reply, true));
             }
         });

@@ -1,19 +1,12 @@
 package io.kestrel.feed;
 
-import io.kestrel.client.Caller;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.gateway.session.listing.Listings;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
-import io.kestrel.protocol.Member;
-import io.kestrel.protocol.OmsCall;
-import io.kestrel.protocol.OmsReply;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
-import java.util.function.Consumer;
-import io.kestrel.config.ClusterConfig;
-import io.kestrel.gateway.session.listing.Listed;
-import org.agrona.DirectBuffer;
 
 /** One loop's copy of the instruments. However many connections wait for it to be refreshed, it asks ten times a second. */
 final class Directory {

@@ -201,7 +201,7 @@ public final class Distributor implements MarketData {
         topics.values().stream()
                 .filter(Topic::hasLostItsSymbol)
                 .toList()
-                .forEach(topic -> topic.finish("the symbol now belongs to another instrument, or order management does not say"));
+                .forEach(topic -> topic.finish(topic.causeOfLoss()));
     }
 
     private void take(Post post) {

@@ -1,12 +1,12 @@
 package io.kestrel.feed;
 
+import io.kestrel.config.ClusterConfig;
 import io.kestrel.gateway.text.MemoryPool;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.StrangerLimit;
 import io.kestrel.platform.real.Tls;
-import io.kestrel.protocol.Member;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import io.kestrel.websocket.WebSocketServer;
@@ -23,7 +23,6 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import io.kestrel.config.ClusterConfig;
 import org.jspecify.annotations.Nullable;
 
 /** A feed's WebSocket port, whose connections are dealt to its loops in turn. It needs TLS unless it is on loopback. */
@@ -54,9 +53,7 @@ public final class FeedServer {
     /** Call it on the loop, for each one before {@link #listen}. */
     public Distributor serveOn(EventLoop loop, WatchedBooks market, ClusterConfig config, Key key) {
         Lane lane = new Lane(
-                loop,
-                new Directory(loop, config, key),
-                market.distributeOn(loop, subscriptions, Distributor.ALONE_NS));
+                loop, new Directory(loop, config, key), market.distributeOn(loop, subscriptions, Distributor.ALONE_NS));
         loop.add(lane.directory::poll);
         lanes.add(lane);
         return lane.distributor;

@@ -65,6 +65,12 @@ final class Topic {
         return listings.apply(listed.symbol()).id() != listed.id();
     }
 
+    String causeOfLoss() {
+        return listings.apply(listed.symbol()).id() == 0
+                ? "order management does not say what is listed"
+                : "the symbol now belongs to another instrument";
+    }
+
     /** Why there will be no more updates, or null. */
     @Nullable
     String endCause() {

@@ -36,6 +36,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Answers queries. They run on the thread that takes orders, so each page is a bounded piece of work. */
@@ -60,6 +61,7 @@ final class Queries {
     private final TotalsScan totals;
     private final TradingStates states;
     private final RecordParts record;
+    private final IntPredicate heldByBroker;
 
     Queries(
             int group,
@@ -68,7 +70,9 @@ final class Queries {
             Reporter reporter,
             Treasury treasury,
             TradingStates states,
-            RecordParts record) {
+            RecordParts record,
+            IntPredicate heldByBroker) {
+        this.heldByBroker = heldByBroker;
         this.states = states;
         this.record = record;
         this.group = group;
@@ -298,7 +302,7 @@ final class Queries {
 
     private OmsReply watch(OmsCall.GetWatch get) {
         if (!state.accounts.isPlaced(get.account())) {
-            return new OmsReply.Watch(Outcome.UNKNOWN_ACCOUNT, 0, 0, 0, true);
+            return new OmsReply.Watch(Outcome.UNKNOWN_ACCOUNT, 0, 0, 0, true, false);
         }
         int slot = state.accounts.slot(get.account());
         boolean revoked =
@@ -308,7 +312,8 @@ final class Queries {
                 state.accounts.get(slot, Accounts.LAST_REQUEST),
                 state.accounts.get(slot, Accounts.LAST_REPORT),
                 reporter.lastId(),
-                !state.accounts.has(slot, Accounts.DESCRIBES_ORDERS));
+                !state.accounts.has(slot, Accounts.DESCRIBES_ORDERS),
+                heldByBroker.test(get.account()));
     }
 
     private OmsReply numbers(OmsCall.GetNumbers get) {

@@ -12,6 +12,7 @@ import io.kestrel.ledger.statement.AccountHistory;
 import io.kestrel.ledger.statement.AccountHistory.Cursor;
 import io.kestrel.operations.RecordedRequests;
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
@@ -23,7 +24,6 @@ import io.kestrel.requests.RequestRecord;
 import io.kestrel.requests.Results;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -36,9 +36,6 @@ final class AccountCalls {
     private static final int MOST_ITEMS = 1_000;
 
     private final Supplier<Backend> backend;
-
-    /** A ledger lets one key have 16 calls waiting. */
-    private final Semaphore ledgerCalls = new Semaphore(12, true);
 
     private record Account(Backend backend, int number, OmsClient holder) {
         ObjectNode answer() {
@@ -54,10 +51,10 @@ final class AccountCalls {
         return List.of(
                 route("/v1/balances", (account, fields) -> balances(account)),
                 route("/v1/orders", AccountCalls::orders, "after"),
-                history("/v1/closed-orders", AccountCalls::closedOrders),
-                history("/v1/fills", AccountCalls::fills),
-                history("/v1/busts", AccountCalls::busts),
-                history("/v1/transfers", AccountCalls::transfers));
+                history("/v1/closed-orders", "the record of requests", AccountCalls::closedOrders),
+                history("/v1/fills", "the ledgers and all groups", AccountCalls::fills),
+                history("/v1/busts", "the ledgers", AccountCalls::busts),
+                history("/v1/transfers", "the ledgers", AccountCalls::transfers));
     }
 
     private ApiRoute route(String path, BiFunction<Account, CallFields, JsonNode> call, String... fields) {
@@ -78,16 +75,10 @@ final class AccountCalls {
         return (own ? "oms-" : "oms-1 and oms-") + group;
     }
 
-    private ApiRoute history(String path, BiFunction<Account, CallFields, JsonNode> call) {
-        BiFunction<Account, CallFields, JsonNode> inTurn = (account, fields) -> {
-            ledgerCalls.acquireUninterruptibly();
-            try {
-                return call.apply(account, fields);
-            } finally {
-                ledgerCalls.release();
-            }
-        };
-        return route(path, inTurn, "from", "after", "limit");
+    /** {@code awaited} names what it needs beside the account's group. */
+    private ApiRoute history(String path, String awaited, BiFunction<Account, CallFields, JsonNode> call) {
+        ApiRoute route = route(path, call, "from", "after", "limit");
+        return route.in((caller, given) -> route.lane().of(caller, given) + " and " + awaited);
     }
 
     private Account admit(Identity caller, CallFields fields) {
@@ -103,6 +94,11 @@ final class AccountCalls {
         int number = Integer.parseInt(caller.subject());
         OmsClient holder = now.holderOf(number);
         now.requireUnrevoked(caller, holder);
+        if (caller.scope() == Scope.TRADE
+                && holder.query(new OmsCall.GetWatch(number, 1), OmsReply.Watch.class)
+                        .heldByBroker()) {
+            throw new Refusal(403, "a broker holds account " + number + ", so its trade keys do not work");
+        }
         return new Account(now, number, holder);
     }
 
@@ -153,10 +149,13 @@ final class AccountCalls {
                 recorded.ledgers().stream().map(recorded::running).toList());
         AccountRecord.Cursor from = startOf(fields, AccountRecord.Cursor::parse, AccountRecord.Cursor::from);
         int limit = limitOf(fields);
-        record.await(recorded.end(Backend.TIMEOUT), Backend.TIMEOUT);
+        var end = recorded.end(Backend.TIMEOUT);
         AccountRecord.Page page;
         try {
-            page = new AccountRecord(record, account.number).closedOrders(from, limit);
+            page = account.backend.inTurnAtLedgers(() -> {
+                record.await(end, Backend.TIMEOUT);
+                return new AccountRecord(record, account.number).closedOrders(from, limit);
+            });
         } catch (NotRecordedException e) {
             long startMs = record.startMs();
             throw record.hasHeardAll() && startMs >= from.fromMs()

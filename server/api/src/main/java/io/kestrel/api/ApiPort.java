@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -116,8 +117,22 @@ final class ApiPort implements AutoCloseable {
 
         @Override
         protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
-            context.writeAndFlush(Desk.error(413, "a body may have " + MOST_BODY_BYTES + " bytes"));
+            context.writeAndFlush(tooLarge());
             context.close();
+        }
+
+        @Override
+        protected @Nullable Object newContinueResponse(HttpMessage start, int mostBytes, ChannelPipeline pipeline) {
+            Object usual = super.newContinueResponse(start, mostBytes, pipeline);
+            if (usual instanceof FullHttpResponse refusal && refusal.status().code() >= 400) {
+                refusal.release();
+                return refusal.status().code() == 413 ? tooLarge() : Desk.error(400, "Expect can only be 100-continue");
+            }
+            return usual;
+        }
+
+        private static FullHttpResponse tooLarge() {
+            return Desk.error(413, "a body may have " + MOST_BODY_BYTES + " bytes");
         }
     }
 

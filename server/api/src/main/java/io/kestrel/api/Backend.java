@@ -19,13 +19,15 @@ import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
-import io.kestrel.stream.Positions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The cluster as one version of its file describes it, reached with the API's own read key. For any thread. */
 final class Backend {
@@ -39,8 +41,17 @@ final class Backend {
     private final Map<OmsClient, RevocationCheck> revocations = new HashMap<>();
     private final Map<Integer, List<AccountRange>> knownAccounts = new ConcurrentHashMap<>();
 
+    private final List<HeardLedger> ledgers;
+
+    /** A ledger lets one key have 16 calls waiting. */
+    private final Semaphore ledgerCalls = new Semaphore(12, true);
+
     Backend(Cluster cluster) {
         this.cluster = cluster;
+        ledgers = Ledgers.all(cluster.config()).stream()
+                .map(ledger -> new LedgerClient(cluster.node(ledger.name())))
+                .map(ledger -> new HeardLedger(ledger, ledger, ledger::lastIdAsync, TIMEOUT.dividedBy(2)))
+                .toList();
         venue = cluster.venue().within(TIMEOUT);
         catalogue = new Recent<>(Duration.ofSeconds(1), () -> Catalogue.of(venue));
         pastListings = new Recent<>(
@@ -104,21 +115,32 @@ final class Backend {
         return new Copies(ledgers());
     }
 
-    /** For one reading, which must see all that was done before its first wait for each group. */
+    /** For one reading of all trades, which must see all that was done before this call. */
     ProvedRecord provedRecord() {
-        Map<Integer, Recent<Positions>> ends = new HashMap<>();
+        return provedRecord(new GroupEnds(cluster).await(allGroups(), allGroups()));
+    }
+
+    private ProvedRecord provedRecord(GroupEnds ends) {
         return new ProvedRecord(
                 ledgers().stream()
                         .map(ledger -> new ProvedRecord.Ledger(ledger, ledger::lastIdAsync))
                         .toList(),
-                stream -> ends.computeIfAbsent(
-                                Streams.source(stream),
-                                group -> new Recent<>(Duration.ofDays(1), () -> GroupEnds.of(cluster, group)))
-                        .get()
-                        .output(stream)
-                        .last()
-                        .id(),
+                ends::writtenId,
                 TIMEOUT);
+    }
+
+    private List<Integer> allGroups() {
+        return IntStream.rangeClosed(1, venue.groups().size()).boxed().toList();
+    }
+
+    /** Wait for order management first, or a lost group's callers would take all the turns. */
+    <T> T inTurnAtLedgers(Supplier<T> reading) {
+        ledgerCalls.acquireUninterruptibly();
+        try {
+            return reading.get();
+        } finally {
+            ledgerCalls.release();
+        }
     }
 
     /** Says which groups publish trades that this file does not know to read, or nothing. */
@@ -129,18 +151,25 @@ final class Backend {
     /** It says that there is no more only if that is proved. */
     <T extends AccountHistory.Item> AccountHistory.Page<T> page(
             int account, OmsClient holder, Class<T> kind, AccountHistory.Cursor from, int limit) {
-        ProvedRecord record = provedRecord();
-        int groups = venue.groups().size();
         int own = venue.groups().indexOf(holder) + 1;
-        record.await(Streams.changes(own));
-        for (int group = 1; group <= groups; group++) {
-            // The taker's group publishes a trade.
-            if (group == own || kind == AccountHistory.Fill.class) {
-                record.await(Streams.trades(group));
-            }
-        }
+        List<Integer> takers = kind == AccountHistory.Fill.class ? allGroups() : List.of(own);
+        GroupEnds ends = new GroupEnds(cluster).await(List.of(own), takers);
+        return inTurnAtLedgers(() -> {
+            ProvedRecord record = provedRecord(ends);
+            record.await(Streams.changes(own));
+            takers.forEach(group -> record.await(Streams.trades(group)));
+            return pageOf(record, account, kind, from, limit);
+        });
+    }
+
+    private <T extends AccountHistory.Item> AccountHistory.Page<T> pageOf(
+            ProvedRecord record, int account, Class<T> kind, AccountHistory.Cursor from, int limit) {
         var history = new AccountHistory(
-                record, List.copyOf(ledgers()), groups, new DayCloser(cluster, record), System.currentTimeMillis());
+                record,
+                List.copyOf(ledgers()),
+                venue.groups().size(),
+                new DayCloser(cluster, record),
+                System.currentTimeMillis());
         AccountHistory.Page<T> page;
         try {
             page = history.page(account, kind, from, limit);
@@ -155,10 +184,7 @@ final class Backend {
         return record.vouchFor(page);
     }
 
-    private List<LedgerClient> ledgers() {
-        List<LedgerClient> ledgers = Ledgers.all(cluster.config()).stream()
-                .map(ledger -> new LedgerClient(cluster.node(ledger.name())))
-                .toList();
+    private List<HeardLedger> ledgers() {
         if (ledgers.isEmpty()) {
             throw new KestrelException("the cluster has no ledger");
         }

@@ -5,6 +5,9 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +35,11 @@ record CallFields(Map<String, String> values) {
     static CallFields ofJson(byte[] body) {
         JsonNode object;
         try {
+            // The parser would read an overlong form as the character that it stands for.
+            StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(body));
             object = JSON.readTree(body);
+        } catch (CharacterCodingException e) {
+            throw new Refusal(400, "the body is not UTF-8");
         } catch (IOException e) {
             throw new Refusal(400, "the body is not JSON, or has a member twice");
         }

@@ -3,30 +3,95 @@ package io.kestrel.api;
 import io.kestrel.client.KestrelException;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Streams;
 import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
-/** Asks an order-management group where its streams end. Only it knows: to a ledger, a stalled bus looks like a quiet market. */
+/**
+ * Where the order-management groups' streams end, for one reading. Only they know: to a ledger, a stalled bus looks like a quiet market.
+ * Each group is asked once. Whatever is not known is a {@link KestrelException}. For one thread.
+ */
 final class GroupEnds {
     private static final Duration GLANCE = Duration.ofSeconds(1);
 
-    private GroupEnds() {}
+    private final IntFunction<Optional<Positions>> leaders;
+    private final Duration patience;
+    private final Map<Integer, Recent<Positions>> known = new HashMap<>();
 
-    static Positions of(Cluster cluster, int omsGroup) {
-        try {
-            return Await.value(Backend.TIMEOUT, () -> leaderOf(cluster, "oms-" + omsGroup))
-                    .map(Positions::of)
-                    .orElseThrow(() -> new KestrelException(
-                            "no leader of oms-" + omsGroup + " answers, so the ledgers may lack its latest entries"));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    GroupEnds(Cluster cluster) {
+        this(group -> leaderOf(cluster, "oms-" + group).map(Positions::of), Backend.TIMEOUT);
+    }
+
+    GroupEnds(IntFunction<Optional<Positions>> leaders, Duration patience) {
+        this.leaders = leaders;
+        this.patience = patience;
+    }
+
+    long writtenId(String stream) {
+        return of(Streams.source(stream)).output(stream).last().id();
+    }
+
+    /**
+     * Asks the groups now. The taker's group publishes a trade, so each of the {@code takers} must first have settled every result that
+     * one of the {@code makers} has. A failure is kept for {@link #writtenId}.
+     */
+    GroupEnds await(List<Integer> makers, List<Integer> takers) {
+        List<NodeStatus.Input> settled = makers.stream()
+                .flatMap(group -> ifKnown(group).stream())
+                .flatMap(ends -> ends.inputs().stream())
+                .filter(input -> Streams.kind(input.name()).equals("results"))
+                // No result has the ID at which a generation starts.
+                .filter(input -> !Generations.isStart(input.tail().id()))
+                .toList();
+        for (int group : takers) {
+            if (ifKnown(group).filter(ends -> !reaches(ends, settled)).isPresent()) {
+                known.put(group, asking(group, settled));
+                var unused = ifKnown(group);
+            }
         }
+        return this;
+    }
+
+    private Positions of(int group) {
+        return known.computeIfAbsent(group, unasked -> asking(group, List.of())).get();
+    }
+
+    private Optional<Positions> ifKnown(int group) {
+        try {
+            return Optional.of(of(group));
+        } catch (KestrelException kept) {
+            return Optional.empty();
+        }
+    }
+
+    private Recent<Positions> asking(int group, List<NodeStatus.Input> settled) {
+        String failure = settled.isEmpty()
+                ? "no leader of oms-" + group + " answers, so the ledgers may lack its latest entries"
+                : "oms-" + group + " is behind another group in matching's results, so the ledgers may lack trades";
+        return new Recent<>(Duration.ofDays(1), () -> {
+            try {
+                return Await.value(patience, () -> leaders.apply(group).filter(ends -> reaches(ends, settled)))
+                        .orElseThrow(() -> new KestrelException(failure));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private static boolean reaches(Positions ends, List<NodeStatus.Input> settled) {
+        return settled.stream()
+                .allMatch(input ->
+                        ends.received(input.name()).id() >= input.tail().id());
     }
 
     /** All are asked at once, so that a frozen member delays nothing. */

@@ -164,7 +164,9 @@ final class MarketCalls {
         }
         long lengthMs = minutes * MarketHistory.MINUTE_MS;
         long limit = fields.number("limit", 1, MOST_CANDLES, 100);
-        long fromMs = fields.timeMs("from", Math.max(0, System.currentTimeMillis() - (limit - 1) * lengthMs));
+        long fromMs = fields.optional("from").isPresent()
+                ? fields.timeMs("from", 0)
+                : Math.max(0, follower.nowMs() - (limit - 1) * lengthMs);
         fromMs -= fromMs % lengthMs;
         Instrument instrument = catalogue().instrument(fields.text("symbol"));
         ObjectNode out = about(instrument);
@@ -198,7 +200,7 @@ final class MarketCalls {
 
     /** The last 24 hours, from a whole minute. */
     private JsonNode tickersOf(Stream<Instrument> instruments) {
-        long nowMs = System.currentTimeMillis();
+        long nowMs = follower.nowMs();
         long fromMs = nowMs - nowMs % MarketHistory.MINUTE_MS - MarketHistory.DAY_MS;
         long hourMs = fromMs - fromMs % MarketHistory.HOUR_MS + MarketHistory.HOUR_MS;
         MarketHistory known = current();

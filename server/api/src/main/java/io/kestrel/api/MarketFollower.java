@@ -27,8 +27,20 @@ final class MarketFollower {
     private volatile long levelNs = System.nanoTime() - STALE_NS;
     private volatile String cause = "reading the ledgers' trades";
 
+    private volatile long latestTradeMs;
+
     MarketFollower(MarketHistory history) {
         this.history = history;
+    }
+
+    /** This host's time, for a span that is to reach the present. Throws if the last trade that was read is from much later. */
+    long nowMs() {
+        long nowMs = System.currentTimeMillis();
+        if (latestTradeMs > nowMs + MarketHistory.MINUTE_MS) {
+            throw new KestrelException(
+                    "the latest trade is from the future, so this host's clock or the venue's is wrong");
+        }
+        return nowMs;
     }
 
     /** Why the history is not of the last few seconds; empty if it is. Any thread may ask. */
@@ -54,12 +66,12 @@ final class MarketFollower {
             boolean more = false;
             for (int group = 1; group <= omsGroups; group++) {
                 int each = group;
-                more |= follow(
-                        source,
-                        Streams.trades(group),
-                        group,
-                        MarketFollower::tradeIn,
-                        (trades, last) -> history.add(each, trades, last));
+                more |= follow(source, Streams.trades(group), group, MarketFollower::tradeIn, (trades, last) -> {
+                    history.add(each, trades, last);
+                    if (!trades.isEmpty()) {
+                        latestTradeMs = trades.get(trades.size() - 1).timeMs;
+                    }
+                });
                 more |= follow(source, Streams.changes(group), -group, MarketFollower::bustIn, (busts, last) -> {
                     busts.forEach(trade -> bust(source, omsGroups, trade));
                     history.add(-each, List.of(), last);

@@ -136,9 +136,20 @@ class ApiPortTest {
     void whatIsTooLargeOrNotHttpOrForAnotherHostIsRefused() throws IOException {
         assertThat(exchange("POST /admin HTTP/1.1\r\nContent-Length: " + (ApiPort.MOST_BODY_BYTES + 1) + "\r\n\r\n"))
                 .startsWith("HTTP/1.1 413");
+        assertThat(exchange("POST /admin HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999\r\n\r\n"))
+                .startsWith("HTTP/1.1 413")
+                .contains("{\"error\":");
+        assertThat(exchange("POST /admin HTTP/1.1\r\nExpect: more\r\n\r\n")).contains("{\"error\":");
         assertThat(exchange("hello\r\n\r\n")).startsWith("HTTP/1.1 400");
         assertThat(exchange("GET /open?n=1 HTTP/1.1\r\nHost: example.com\r\n\r\n"))
                 .startsWith("HTTP/1.1 403");
+    }
+
+    @Test
+    void anOverlongFormIsNotReadAsItsCharacter() {
+        byte[] body = {'{', '"', 'i', 'd', '"', ':', '"', (byte) 0xC1, (byte) 0xA1, '"', '}'};
+
+        assertThatThrownBy(() -> CallFields.ofJson(body)).hasMessageContaining("UTF-8");
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,28 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ApiOutageTest {
     /** Sharing a dozen threads with them, a call would wait for most of their timeouts. */
     private static final int STUCK_CALLERS = 100;
+
+    /** Each waits for the lost group, in three turns of a dozen threads. A call behind them would end after the first two turns. */
+    @Test
+    @Timeout(600)
+    void callsForFillsHoldUpNoOtherCallOfTheirGroup(@TempDir Path folder) throws Exception {
+        try (var test = new TestCluster(folder.resolve("cluster"));
+                Cluster cluster = test.up("--replicas 1 --oms-groups 2").open()) {
+            var api = new TestApi(test, cluster);
+            assertThat(api.get("transfers", 1).get().statusCode()).isEqualTo(200);
+            test.process("oms-2-a").kill();
+
+            List<CompletableFuture<HttpResponse<String>>> fills = IntStream.range(0, 36)
+                    .mapToObj(call -> api.get("fills", 3 + 2 * (call % 9)))
+                    .toList();
+            // Nothing shows that they have arrived.
+            Thread.sleep(1_000);
+
+            assertThat(api.get("balances", 1).get().statusCode()).isEqualTo(200);
+            assertThat(api.get("transfers", 1).get().statusCode()).isEqualTo(200);
+            assertThat(fills).filteredOn(CompletableFuture::isDone).hasSizeLessThanOrEqualTo(24);
+        }
+    }
 
     @ParameterizedTest
     @CsvSource({

@@ -86,6 +86,9 @@ class DropCopyTest {
                 copy.awaitLogon();
                 assertThat(trader.logouts.poll(1, TimeUnit.MINUTES)).startsWith("superseded");
             }
+            var api = new TestApi(test, cluster);
+            assertThat(api.get("balances", 2).get().statusCode()).isEqualTo(403);
+            assertThat(api.get("balances", 3).get().statusCode()).isEqualTo(200);
         }
     }
 
@@ -122,6 +125,26 @@ class DropCopyTest {
                                 "{'type':'cancel','request':%d,'symbol':'I1','target':%d}".formatted(3 + order, order));
                         copy.expect("150=4 37=" + orderIds.get(order - 1));
                     }
+                }
+            }
+        }
+    }
+
+    @Test
+    @Timeout(300)
+    void onlyTheLastStatusLetsItResumeAfterTheStatuses(@TempDir Path folder) throws Exception {
+        try (var test = new TestCluster(folder.resolve("cluster"));
+                Cluster cluster = test.up("--replicas 1").open();
+                var trader = OpenVenueTest.logOn(cluster, cluster.tradeKey(1), "")) {
+            test.ok("deposit --account 1 --asset 0 --amount 100000 --id cash");
+            String buy = "{'type':'new','side':'buy','symbol':'I1','price':'100','quantity':'1','request':";
+            for (int request = 1; request <= 3; request++) {
+                trader.send(buy + request + "}").expect("{'type':'accepted'}");
+            }
+            try (var copy = dropCopy(cluster)) {
+                copy.awaitLogon().expect("35=B");
+                for (String end : List.of("-0", "-0", "-3")) {
+                    assertThat(StockInitiator.field(copy.expect("150=I"), 17)).endsWith(end);
                 }
             }
         }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Trader;
 import io.kestrel.monitoring.Endpoints;
 import io.kestrel.monitoring.Https;
+import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.operations.Layout;
 import io.kestrel.platform.real.Keys;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import io.kestrel.operations.Cluster;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Feeds, as real processes. */
@@ -108,13 +108,16 @@ class FeedTest {
     @Test
     void itLearnsTheListingsFromAnyGroupAndServesNoSymbolThatNoneVouchesFor() throws Exception {
         try (var test = new TestCluster(dir.resolve("cluster"));
-                Cluster cluster = test.up("--replicas 1 --oms-groups 2 --feeds 1").open()) {
+                Cluster cluster =
+                        test.up("--replicas 1 --oms-groups 2 --feeds 1").open()) {
             test.process("oms-1-a").kill();
             try (JsonTrader json = connect(cluster)) {
                 awaitBook(json);
 
                 test.process("oms-2-a").kill();
-                test.awaitStatus("the feed to say so", status -> status.node("feed-1").note().contains("what is listed"));
+                test.awaitStatus(
+                        "the feed to say so",
+                        status -> status.node("feed-1").note().contains("what is listed"));
                 json.expect("{'type':'book_gap'}");
                 json.send(SUBSCRIBE).expect("{'type':'failed'}");
 
@@ -132,10 +135,14 @@ class FeedTest {
             awaitBook(json);
             test.process("matching-1-a").kill();
             json.expect("{'type':'book_gap'}");
-            test.awaitStatus("the feed to be stale", status -> status.node("feed-1").note().contains("behind matching"));
+            test.awaitStatus(
+                    "the feed to be stale",
+                    status -> status.node("feed-1").note().contains("behind matching"));
 
             test.ok("start matching-1-a");
-            test.awaitStatus("the feed to be ready", status -> !status.node("feed-1").note().contains("behind matching"));
+            test.awaitStatus(
+                    "the feed to be ready",
+                    status -> !status.node("feed-1").note().contains("behind matching"));
         }
     }
 
@@ -146,7 +153,13 @@ class FeedTest {
     }
 
     private static void awaitBook(JsonTrader json) throws Exception {
-        for (int tries = 1; !json.send(SUBSCRIBE).expect("{'symbol':'I1'}").get("type").asText().equals("book_snapshot"); tries++) {
+        for (int tries = 1;
+                !json.send(SUBSCRIBE)
+                        .expect("{'symbol':'I1'}")
+                        .get("type")
+                        .asText()
+                        .equals("book_snapshot");
+                tries++) {
             assertThat(tries).as("refused subscriptions").isLessThan(15);
         }
     }

@@ -121,6 +121,10 @@ public record AccountHistory(
         private boolean stopped;
         private boolean full;
         private boolean minutesMayRise;
+        private boolean inFuture;
+
+        /** Entries were taken to come before the page for want of a time, and no later entry has confirmed that. */
+        private boolean passedOverLatest;
 
         Pager(int account, Class<T> kind, Cursor from, int limit) {
             this.account = account;
@@ -148,10 +152,15 @@ public record AccountHistory(
                 replay = reading.replayOf(outline, this);
                 reading.run(replay, account, firstMinute * Draft.MINUTE_MS, Integer.MAX_VALUE);
                 require(replay.lack());
+                leftOut |= passedOverLatest;
             }
         }
 
         Page<T> page() {
+            if (passedOverLatest) {
+                throw new KestrelException(
+                        "the latest entries are from the future, so this host's clock or the venue's is wrong");
+            }
             if (!found && !from.afterName.isEmpty()) {
                 throw new IllegalArgumentException("the record has no entry that this page could follow");
             }
@@ -176,9 +185,10 @@ public record AccountHistory(
                 return;
             }
             // A closing may yet overrule such a time. Leaving it out means that an entry's minute can only rise.
-            boolean future = timeMs > nowMs + Outline.SKEW_MS;
-            minutesMayRise |= future;
-            minute = future ? minute : Math.max(minute, timeMs / Draft.MINUTE_MS);
+            inFuture = timeMs > nowMs + Outline.SKEW_MS;
+            minutesMayRise |= inFuture;
+            passedOverLatest &= inFuture;
+            minute = inFuture ? minute : Math.max(minute, timeMs / Draft.MINUTE_MS);
         }
 
         @Override
@@ -250,6 +260,7 @@ public record AccountHistory(
                 return;
             }
             leftOut |= stopped;
+            passedOverLatest |= inFuture && minute < firstMinute;
             if (stopped || minute < firstMinute) {
                 return;
             }

@@ -70,7 +70,7 @@ public final class BrokerLogins {
     }
 
     /** Whether only brokers may trade for the account. */
-    boolean hold(int accountId) {
+    public boolean hold(int accountId) {
         for (int claim = 0; claim < claims.size(); claim++) {
             // A restore brings revocations back without applying them.
             if (claims.get(claim, KEY_FIRST) <= accountId

@@ -11,8 +11,8 @@ import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.OpenFiles;
 import io.kestrel.platform.real.cores.Urgency;
 import java.io.IOException;
-import java.util.function.Supplier;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Runs a feed: a loop that reads the books, and loops for subscribers. It checks no subscriber's key, so only its own is used. */
 final class FeedProcess {
@@ -33,8 +33,7 @@ final class FeedProcess {
         FeedServer server = new FeedServer(Runtime.getRuntime().maxMemory(), OpenFiles.limit());
         for (int i = 0; i < loopCount(start.config(), node); i++) {
             EventLoop loop = start.loop().sibling(node.name() + "." + i);
-            Distributor distributor =
-                    loop.call(() -> server.serveOn(loop, market, start.config(), start.key()));
+            Distributor distributor = loop.call(() -> server.serveOn(loop, market, start.config(), start.key()));
             start.probes().add(loop, distributor::measure);
         }
         start.watch().onGrowth(reader, server::onGrowth);

@@ -2,6 +2,7 @@ package io.kestrel.lab.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.record.Piece;
@@ -203,6 +204,13 @@ class StatementOrderTest {
                 next = pageFills(account, next, fills, this::close);
             }
             assertThat(fills).isEqualTo(fillsOf(account));
+        }
+        if (!fillsOf(2).isEmpty()) {
+            long slowMs = (FIRST.toEpochDay() - 400) * DAY_MS;
+            var slow =
+                    new AccountHistory(floor.ledger(stream -> 0), List.of(this::askDaybook), groups, () -> "", slowMs);
+            assertThatThrownBy(() -> slow.page(2, AccountHistory.Fill.class, Cursor.from(slowMs), 10))
+                    .hasMessageContaining("clock");
         }
     }
 

@@ -64,9 +64,7 @@ class ListingsTest {
         inSecondGroup = 3;
         listings.refresh(() -> {});
 
-        assertThat(listings.after(0).filter(Listed::relisted))
-                .map(Listed::id)
-                .containsExactly(2, 3, 4, 5);
+        assertThat(listings.after(0).filter(Listed::relisted)).map(Listed::id).containsExactly(2, 3, 4, 5);
     }
 
     private OmsReply pageOf(int id) {
