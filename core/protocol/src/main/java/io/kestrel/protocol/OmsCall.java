@@ -68,8 +68,8 @@ public sealed interface OmsCall {
     record Tick(@Since(4) long gateway, @Since(4) List<Departure> departures) implements OmsCall {
         public static final int MAX_DEPARTURES = 100;
 
-/** Rules 6: from a leader that cannot commit, and so cannot expect any gateway to renew. */
-public static final long EVERY_GATEWAY = -1;
+        /** Rules 6: from a leader that cannot commit, and so cannot expect any gateway to renew. */
+        public static final long EVERY_GATEWAY = -1;
 
         public Tick() {
             this(0, List.of());

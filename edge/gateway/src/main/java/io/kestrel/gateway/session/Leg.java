@@ -61,7 +61,7 @@ final class Leg implements Reading.Sink {
         reading.setRange(session.range());
         // It may be ahead of the loop's feed, and must not pass on what a successor is told.
         reading.add(AccountRange.BROKERS);
-group.submitter.clock.countBrokers(1);
+        group.submitter.clock.countBrokers(1);
     }
 
     void hearMarkets() {
@@ -139,7 +139,7 @@ group.submitter.clock.countBrokers(1);
     void close() {
         lane.close();
         asker.close();
-group.submitter.clock.countBrokers(-1);
+        group.submitter.clock.countBrokers(-1);
         group.feed.remove(this);
         group.source.remove(reading);
     }

@@ -65,9 +65,16 @@ public final class Leases {
     }
 
     /** A lease that has run out stays so. */
-void renewAll() { long clockMs = fields.get(CLOCK_MS); for (int at = 0; at < count(); at++) { if (deadlinesMs.get(at) > clockMs) { deadlinesMs.set(at, clockMs + Submission.LEASE_MS); } } }
+    void renewAll() {
+        long clockMs = fields.get(CLOCK_MS);
+        for (int at = 0; at < count(); at++) {
+            if (deadlinesMs.get(at) > clockMs) {
+                deadlinesMs.set(at, clockMs + Submission.LEASE_MS);
+            }
+        }
+    }
 
-public void onTime(long timeMs) {
+    public void onTime(long timeMs) {
         long stepMs = Math.min(timeMs - fields.get(LOG_TIME_MS), MAX_STEP_MS);
         fields.set(LOG_TIME_MS, timeMs);
         long clockMs = fields.add(CLOCK_MS, Math.max(stepMs, 0));

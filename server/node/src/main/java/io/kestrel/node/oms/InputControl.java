@@ -114,8 +114,10 @@ final class InputControl {
             roomBytes = oms.pressure(0) == Pressure.FULL ? 0 : Long.MAX_VALUE;
             matchingGroups = oms.matchingGroups();
         }
-        if (proposer.isStalled(nowNs)) { tick(oms, OmsCall.Tick.EVERY_GATEWAY, nowNs); }
-if (nowNs - nextNs < 0 || !replica.hasRoom()) {
+        if (proposer.isStalled(nowNs)) {
+            tick(oms, OmsCall.Tick.EVERY_GATEWAY, nowNs);
+        }
+        if (nowNs - nextNs < 0 || !replica.hasRoom()) {
             return;
         }
         nextNs = nowNs + EVERY_NS;
@@ -135,10 +137,15 @@ if (nowNs - nextNs < 0 || !replica.hasRoom()) {
             String orders = Streams.orders(Streams.source(group), matching);
             set(oms, matching, pressures.of(orders), pressures.isKnown(orders));
         }
-        tick(oms, 0, nowNs); }
+        tick(oms, 0, nowNs);
+    }
 
-private void tick(OmsMachine oms, long renewed, long nowNs) {
-if (nowNs - nextTickNs >= 0 && oms.needsTicks()) { nextTickNs = nowNs + TICK_NS; propose(new OmsCall.Tick(renewed, List.of())); } }
+    private void tick(OmsMachine oms, long renewed, long nowNs) {
+        if (nowNs - nextTickNs >= 0 && oms.needsTicks()) {
+            nextTickNs = nowNs + TICK_NS;
+            propose(new OmsCall.Tick(renewed, List.of()));
+        }
+    }
 
     /** What a new leader has not heard neither raises the logged level nor lowers it. */
     private void set(OmsMachine oms, int matching, Pressure least, boolean known) {

@@ -383,41 +383,45 @@ class BrokerSessionsTest {
     }
 
     @ParameterizedTest
-@ValueSource(longs = {-60_000, 60_000})
-void anIdleBrokersDeadlineKeepsItsLengthAfterTheClocksHaveStepped(long stepMs) {
-assertThat(isLateAfterAStep(stepMs, 3_000)).isTrue();
-}
+    @ValueSource(longs = {-60_000, 60_000})
+    void anIdleBrokersDeadlineKeepsItsLengthAfterTheClocksHaveStepped(long stepMs) {
+        assertThat(isLateAfterAStep(stepMs, 3_000)).isTrue();
+    }
 
-@Test
-void soDoesOneThatIsSentRightAfterAStepBack() {
-boolean all = LongStream.of(100, 200, 300, 400, 500).allMatch(laterMs -> isLateAfterAStep(-60_000, laterMs));
+    @Test
+    void soDoesOneThatIsSentRightAfterAStepBack() {
+        boolean all = LongStream.of(100, 200, 300, 400, 500).allMatch(laterMs -> isLateAfterAStep(-60_000, laterMs));
 
-KnownBug.expectFailure("heart-3", "all are late", () -> assertThat(all).as("all are late").isTrue());
-}
+        KnownBug.expectFailure(
+                "heart-3",
+                "all are late",
+                () -> assertThat(all).as("all are late").isTrue());
+    }
 
-/** Whether an order is cancelled that has 1 s to live, and waits 3 s for matching. */
-private static boolean isLateAfterAStep(long stepMs, long laterMs) {
-TradingFloor floor = new TradingFloor();
-Desk desk = new Desk(floor, KEY, BrokerOptions.DEFAULT.withTrading(TraderOptions.DEFAULT.withDeadlineMs(1_000)), WATCHED);
-floor.await("the broker is ready", desk.session::isReady);
-List<SimHost> matching = floor.exchange.group("matching-1").hosts();
-floor.world.runFor(World.SECONDS);
-floor.exchange.group("oms-1").hosts().forEach(host -> host.jumpWallClock(stepMs));
-matching.forEach(host -> host.jumpWallClock(stepMs));
-floor.world.runFor(laterMs * World.MILLIS);
+    /** Whether an order is cancelled that has 1 s to live, and waits 3 s for matching. */
+    private static boolean isLateAfterAStep(long stepMs, long laterMs) {
+        TradingFloor floor = new TradingFloor();
+        Desk desk = new Desk(
+                floor, KEY, BrokerOptions.DEFAULT.withTrading(TraderOptions.DEFAULT.withDeadlineMs(1_000)), WATCHED);
+        floor.await("the broker is ready", desk.session::isReady);
+        List<SimHost> matching = floor.exchange.group("matching-1").hosts();
+        floor.world.runFor(World.SECONDS);
+        floor.exchange.group("oms-1").hosts().forEach(host -> host.jumpWallClock(stepMs));
+        matching.forEach(host -> host.jumpWallClock(stepMs));
+        floor.world.runFor(laterMs * World.MILLIS);
 
-matching.forEach(SimHost::pause);
-desk.order(FIRST_ACCOUNT, true);
-floor.world.runFor(3 * World.SECONDS);
-matching.forEach(SimHost::resume);
-desk.awaitAnswers();
-floor.world.runFor(2 * World.SECONDS);
+        matching.forEach(SimHost::pause);
+        desk.order(FIRST_ACCOUNT, true);
+        floor.world.runFor(3 * World.SECONDS);
+        matching.forEach(SimHost::resume);
+        desk.awaitAnswers();
+        floor.world.runFor(2 * World.SECONDS);
 
-assertThat(desk.answers.values()).containsExactly(Outcome.ACCEPTED);
-return desk.count(Report.Kind.CANCELLED) == 1;
-}
+        assertThat(desk.answers.values()).containsExactly(Outcome.ACCEPTED);
+        return desk.count(Report.Kind.CANCELLED) == 1;
+    }
 
-private static Desk ready(TradingFloor floor, BrokerOptions options) {
+    private static Desk ready(TradingFloor floor, BrokerOptions options) {
         Desk desk = new Desk(floor, KEY, options, WATCHED, OTHER);
         floor.await("the broker is ready", desk.session::isReady);
         return desk;

@@ -94,6 +94,18 @@ public class SlowLinksTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 100, 200, 300, 400})
     public void aGroupThatIsAllFarAwayKeepsItsLeader(long phaseMs) {
+        assertThat(handoversOfADistantGroup(300, phaseMs, 0)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {220, 260, 350, 420, 600})
+    void norDoesALateAnswerToAnOlderProbeMoveIt(long delayMs) {
+        assertThat(List.of(0L, 100L, 200L, 300L, 400L))
+                .flatMap(phaseMs -> handoversOfADistantGroup(delayMs, phaseMs, 1_170))
+                .isEmpty();
+    }
+
+    private static List<String> handoversOfADistantGroup(long delayMs, long phaseMs, long restartGapMs) {
         SlowLinks links = open(new World(1), new ExchangeSize(3, 1, 1, 1, TUNING));
         Exchange exchange = links.exchange();
         List<String> handovers = new ArrayList<>();
@@ -102,15 +114,22 @@ public class SlowLinksTest {
                 handovers.add(host + " " + event);
             }
         });
-        links.delay("oms", "matching", () -> 300 * MILLIS);
-        links.delay("matching", "oms", () -> 300 * MILLIS);
+        // Members that have started apart are probed at different times.
+        for (int i = 0; restartGapMs > 0 && i < 3; i++) {
+            SimHost member = exchange.group("oms-1").hosts().get(i);
+            member.crash();
+            member.start();
+            exchange.world().runFor(restartGapMs * MILLIS);
+        }
+        links.delay("oms", "matching", () -> delayMs * MILLIS);
+        links.delay("matching", "oms", () -> delayMs * MILLIS);
         TradeWaits.keepTrading(exchange, 2 * SECONDS + phaseMs * MILLIS);
         SimHost leader = exchange.awaitLeader(exchange.group("oms-1")).host();
         leader.crash();
         leader.start();
         TradeWaits.keepTrading(exchange, 4 * SECONDS);
 
-        assertThat(handovers).isEmpty();
+        return handovers;
     }
 
     static LongStream seeds() {

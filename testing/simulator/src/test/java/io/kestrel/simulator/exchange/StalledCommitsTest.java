@@ -21,7 +21,9 @@ class StalledCommitsTest {
         TradingFloor floor = new TradingFloor();
         Seat quoter = floor.logOn(FIRST_ACCOUNT, TraderOptions.DEFAULT.withCancelOnDisconnect(), WATCHED);
         quoter.order(1, true, TimeInForce.GTC);
-        List<Seat> busy = IntStream.rangeClosed(1, 96).mapToObj(n -> floor.logOn(FIRST_ACCOUNT + n, WATCHED)).toList();
+        List<Seat> busy = IntStream.rangeClosed(1, 96)
+                .mapToObj(n -> floor.logOn(FIRST_ACCOUNT + n, WATCHED))
+                .toList();
         SimReplica leader = floor.exchange.awaitLeader(floor.exchange.group("oms-1"));
         List<SimReplica> followers = floor.exchange.group("oms-1").others(leader);
 

@@ -19,7 +19,7 @@ public final class LogClock {
 
     private long offsetMs;
     private boolean doubtful;
-private int brokers;
+    private int brokers;
 
     static long millisOf(long nanoTime) {
         return Math.floorDiv(nanoTime, 1_000_000);
@@ -40,10 +40,14 @@ private int brokers;
     }
 
     /** Counts the brokers that come and go. They hold no lease, whose renewals would keep it current. */
-public void countBrokers(int change) { brokers += change; }
+    public void countBrokers(int change) {
+        brokers += change;
+    }
 
-/** Whether it rests on a slow confirmation, and so may be far too early, or an idle broker could miss a step of the log's time. */
-boolean isDoubtful() { return doubtful || brokers > 0; }
+    /** Whether it rests on a slow confirmation, and so may be far too early, or an idle broker could miss a step of the log's time. */
+    boolean isDoubtful() {
+        return doubtful || brokers > 0;
+    }
 
     /** The next leader may be of a restored group, under older rules. */
     void onLeaderChange(long nowNs) {
