@@ -16,7 +16,7 @@ Found by a model that tested the core. It is a hole in the fix of [D2](bug-d2-cl
 
 A first draft also closed when order management itself had fallen behind and was set again, which an older test caught.
 
-**Left.** As in D2, a leader that has started since before the jump may not know the earlier setting. It needs a receipt from before the jump.
+**Left.** As in D2, some member must have seen a receipt before the jump, and its host must not have rebooted since.
 
 **Test.** `ClockReturnsTest.itClosesOnceMatchingsClocksAreBackAlthoughNothingTradesThen`. `groupsThatFallBehindAndAreSetOneAfterTheOtherCloseNothing` guards against the first option.
 

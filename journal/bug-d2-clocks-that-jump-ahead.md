@@ -17,9 +17,24 @@ Found by a model that read the manual of 0.5.0, which admitted it. It is mended 
 **Fix.** `ClockReturns`, in every member. A first draft took a setting from any entry that agreed with the member's own clock. A log that is replayed under slow clocks passes through such a time, and the closing would have
 overruled right dates. So a setting counts only once entries have kept pace with the steady clock.
 
-**Cost.** A comparison in each turn of a node's loop. Clocks that start behind, are set, and fall behind again by the same amount look like a jump ahead, and the entries in between then stay on the day before them.
+That still failed if the leader had restarted since before the jump. The steady clock belongs to the host, so `ClockNotes` now keeps the settings beside the witness, which lasts exactly as long.
+And a follower that has seen the return asks for the closing, if none has come within four seconds.
 
-**What is left.** A leader that has started since before the jump has no steady clock that spans it. And a reader whose clock is ahead with the group's can close days to come: no clock then differs from a true correction,
-and a printed day may never change. Refusing closings after any jump until an operator confirms the time would end the second, at the price of a new command.
+Remembered settings made a replay dangerous: the entries of a jump, replayed as late as the jump was wide, look like its return. So a return counts only if the entry agrees with the member's own clock, or keeps pace.
+A file in the data folder was the first plan, but needed the boot's ID, a worker and a full disk's handling.
+
+**Cost.** A comparison in each turn of a node's loop, and a witness's file has 8 KiB instead of 256 bytes. Clocks that start behind, are set, and fall behind again by the same amount without a reboot look like a jump ahead,
+and the entries in between then stay on the day before them.
+
+**What is left.** In each case, two histories give every process the same readings, and need opposite answers.
+
+| Case | It looks just like | What would tell them apart |
+| --- | --- | --- |
+| Every host of the group has rebooted since before the jump | An outage as long as the jump, after which the clocks fall behind. A closing would then overrule right dates | A reader's clock. So a statement mends it |
+| A reader whose clock is ahead with the group's closes days to come | Clocks that were slow, or hosts that were suspended, and are now right. The statement must then be given, and may never change | Only an operator |
+
+For the second, refusing closings after any jump until an operator confirms the time would stop statements after every true correction, and needs a new command.
+Letting the return overrule such a closing would change a printed day. Neither was built.
 
 **Test.** `ClockReturnsTest`, and `DailyStatementTest.aClosingAtTheClocksReturnKeepsEntriesOnTheirDayHoweverLateItIsRead`. `aDayThatWrongClocksClosedInAdvanceGetsItsEntries` is expected to fail.
+The first case has the very steps of `ClockReturnsTest.aLogThatIsReplayedUnderClocksThatAreBehindClosesNothing`, which demands the opposite.

@@ -4,7 +4,10 @@ import org.agrona.DirectBuffer;
 
 /** A few bytes outside the data folder that outlive the process but not a reboot. Calls are cheap and never block. */
 public interface Scratchpad {
-    int CAPACITY = 256;
+    int CAPACITY = 8_192;
+
+    /** A replica's witness has so many at the start. The rest are its program's. */
+    int WITNESS_BYTES = 256;
 
     /** What was last written, padded with zeros to {@link #CAPACITY}; all zeros after a reboot. */
     byte[] read();

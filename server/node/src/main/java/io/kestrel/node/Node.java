@@ -116,6 +116,7 @@ public final class Node {
                 group,
                 key,
                 disk,
+                witness,
                 replica,
                 adapter,
                 proposer,

@@ -73,12 +73,71 @@ class ClockReturnsTest {
     void aLogThatIsReplayedUnderClocksThatAreBehindClosesNothing() {
         jump(0);
         jump(DAY_MS);
-        hosts().forEach(SimHost::crash);
+        hosts().forEach(SimHost::cutPower);
         hosts().forEach(host -> host.jumpWallClock(-DAY_MS));
         hosts().forEach(SimHost::start);
         scenario.awaitLeader("oms-1");
         jump(0);
         assertThat(closingsMs()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oms-1", "matching-1"})
+    void itClosesAlthoughEveryMemberHasRestartedSinceTheJump(String jumper) {
+        jump(0);
+        jump(jumper, DAY_MS);
+        // What is replayed is then too old to pass for the present.
+        scenario.waitSeconds(65);
+        hosts().forEach(SimHost::crash);
+        hosts().forEach(SimHost::start);
+        scenario.awaitLeader("oms-1");
+
+        assertClosesAtTheReturnOf(jumper);
+    }
+
+    @Test
+    void aFollowerHasItCloseIfTheLeadersHostHasRebootedSinceTheJump() {
+        jump(0);
+        jump(DAY_MS);
+        var rebooted = scenario.peersOf(scenario.awaitLeader("oms-1")).get(0);
+        rebooted.host().cutPower();
+        rebooted.host().start();
+        scenario.waitSeconds(10);
+        scenario.handOver(rebooted);
+
+        assertClosesAtTheReturnOf("oms-1");
+        assertThat(scenario.awaitLeader("oms-1")).isEqualTo(rebooted);
+    }
+
+    /** The entries of the jump's first minutes then have the times that right clocks would show. */
+    @Test
+    void aReplayDuringAJumpIsNoReturn() {
+        jump(0);
+        jump(100_000);
+        for (int step = 0; step < 4; step++) {
+            scenario.waitSeconds(25);
+            jump(0);
+        }
+        hosts().forEach(SimHost::crash);
+        hosts().forEach(SimHost::start);
+        scenario.awaitLeader("oms-1");
+        jump(0);
+        assertThat(closingsMs()).isEmpty();
+
+        jump(-100_000);
+        assertThat(closingsMs()).hasSize(1);
+    }
+
+    private void assertClosesAtTheReturnOf(String group) {
+        jump(0);
+        assertThat(closingsMs()).isEmpty();
+        long fromMs = nowMs();
+        jump(group, -DAY_MS);
+        jump(0);
+        assertThat(closingsMs()).isNotEmpty().allMatch(timeMs -> timeMs >= fromMs && timeMs <= nowMs());
+        List<Long> written = closingsMs();
+        jump(0);
+        assertThat(closingsMs()).isEqualTo(written);
     }
 
     private void jump(long byMs) {

@@ -32,7 +32,7 @@ public final class Witness {
     }
 
     private static final Envelope<Promise> ENVELOPE = new Envelope<>(Promise.class);
-    private static final int SLOT_BYTES = Scratchpad.CAPACITY / 2;
+    private static final int SLOT_BYTES = Scratchpad.WITNESS_BYTES / 2;
 
     private final Scratchpad pad;
     private final Writer scratch = new Writer();

@@ -8,6 +8,7 @@ public final class TradeDates {
     private long agreedSequence;
     private long agreedMs;
     private long aheadSequence;
+    private long aheadMs;
 
     /** The end of the last receipt whose time was this group's too. */
     public long agreedSequence() {
@@ -24,9 +25,15 @@ public final class TradeDates {
         return aheadSequence;
     }
 
+    /** When that came, by this group's time. */
+    public long aheadMs() {
+        return aheadMs;
+    }
+
     public void onFill(long sequence, long theirMs, long ownMs) {
         if (theirMs - ownMs > Closings.MAX_SKEW_MS) {
             aheadSequence = sequence;
+            aheadMs = ownMs;
         }
     }
 

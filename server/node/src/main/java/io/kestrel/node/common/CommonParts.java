@@ -1,5 +1,6 @@
 package io.kestrel.node.common;
 
+import io.kestrel.platform.Scratchpad;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.config.ClusterConfig;
@@ -24,6 +25,7 @@ public record CommonParts(
         String group,
         Key key,
         Disk disk,
+        Scratchpad scratchpad,
         Replica replica,
         MachineAdapter adapter,
         Proposer proposer,

@@ -1,5 +1,10 @@
 package io.kestrel.node.oms;
 
+import org.jspecify.annotations.Nullable;
+import org.agrona.DirectBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import io.kestrel.client.Caller;
 import io.kestrel.node.common.CommonParts;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.oms.output.Closings;
@@ -15,17 +20,17 @@ import org.agrona.collections.LongArrayList;
  * Has the group write a closing as soon as its time has jumped ahead and come back. That overrules the false dates, so that their
  * entries stay on their own day. The record alone cannot tell this from clocks that fall behind, but a member's steady clock can.
  * Trades carry matching's time, so the same goes for a matching group that leaves this group's setting for a later one and returns.
- * Every member watches, so that a later leader knows too. See journal/bug-d2-clocks-that-jump-ahead.md.
+ * Every member watches, and asks for the closing if the leader does not. See journal/bug-d2-clocks-that-jump-ahead.md.
  */
-final class ClockReturns {
+final class ClockReturns implements Caller.Answer {
     /** Entries are live if their times keep pace with the steady clock to within a quarter of this, for this long. */
     private static final long PACE_MS = 1_000;
 
     private static final long RETRY_NS = 1_000_000_000;
+    private static final int FOLLOWERS_ROUNDS = 3;
     private static final int MOST_SETTINGS = 64;
 
     private final CommonParts node;
-    private final long originNs;
 
     /** Each is the group's time less the steady clock's. They are in the order in which they came, and the last is in force. */
     private final LongArrayList settingsMs = new LongArrayList();
@@ -38,6 +43,13 @@ final class ClockReturns {
 
     private long seenTimeMs;
     private boolean closingIsDue;
+
+    /** A closing from this time on is the one that is due. */
+    private long dueMs = Long.MAX_VALUE;
+
+    private int roundsDue;
+    private @Nullable Caller leader;
+    private ClockNotes notes;
     private long askedNs;
     private long comparedNs;
 
@@ -46,6 +58,7 @@ final class ClockReturns {
         long sharedSettingMs;
 
         long agreedSequence;
+        long aheadSequence;
 
         /** Fills that were dated ahead have been dealt with through this sequence. */
         long doneSequence;
@@ -53,17 +66,26 @@ final class ClockReturns {
 
     ClockReturns(CommonParts node) {
         this.node = node;
-        originNs = node.platform().nanoTime();
-        askedNs = originNs - RETRY_NS;
+        askedNs = node.platform().nanoTime() - RETRY_NS;
         comparedNs = askedNs;
+        notes = ClockNotes.in(node.scratchpad());
+        settingsMs.addAll(notes.settingsMs());
+        closingIsDue = notes.closingIsDue();
+        for (ClockNotes.Matching noted : notes.matching()) {
+            var other = new Matching();
+            other.sharedSettingMs = noted.sharedSettingMs();
+            other.aheadSequence = noted.aheadSequence();
+            other.doneSequence = noted.doneSequence();
+            matching.put(noted.group(), other);
+        }
     }
 
     void poll(OmsMachine oms, long nowNs, boolean leading) {
         long timeMs = node.proposer().appliedTimeMs();
-        long steadyMs = (nowNs - originNs) / 1_000_000;
+        long steadyMs = nowNs / 1_000_000;
         if (timeMs != seenTimeMs) {
             seenTimeMs = timeMs;
-            onEntry(timeMs - steadyMs, steadyMs);
+            onEntry(timeMs, steadyMs);
         }
         if (nowNs - comparedNs >= RETRY_NS) {
             comparedNs = nowNs;
@@ -72,12 +94,60 @@ final class ClockReturns {
                     node.call(OmsCall.CODEC.encode(new OmsCall.AskTime(group)), reply -> {});
                 }
             }
+            closingIsDue = closingIsDue && !hasClosed(oms, timeMs);
+            roundsDue = closingIsDue ? roundsDue + 1 : 0;
+            takeNotes();
         }
-        if (closingIsDue && leading && nowNs - askedNs >= RETRY_NS) {
+        if (closingIsDue && (leading || roundsDue > FOLLOWERS_ROUNDS) && nowNs - askedNs >= RETRY_NS) {
             askedNs = nowNs;
-            node.call(
-                    OmsCall.CODEC.encode(new OmsCall.CloseDays(steadyMs + settingInForceMs())),
-                    reply -> closingIsDue &= !(OmsReply.CODEC.decode(reply) instanceof OmsReply.DaysClosed));
+            askToClose(steadyMs + settingInForceMs(), leading);
+        }
+        if (leader != null && closingIsDue) {
+            leader.poll(nowNs);
+        } else if (leader != null) {
+            leader.close();
+            leader = null;
+        }
+    }
+
+    private boolean hasClosed(OmsMachine oms, long timeMs) {
+        return oms.rules().started() >= OmsCall.CloseDays.RULES
+                && oms.lastClosingMs() >= dueMs
+                && oms.lastClosingMs() <= timeMs;
+    }
+
+    /** The group refuses it if its time has left that setting again. */
+    private void askToClose(long timeMs, boolean leading) {
+        DirectBuffer call = OmsCall.CODEC.encode(new OmsCall.CloseDays(timeMs));
+        if (leading) {
+            node.call(call, this::onReply);
+            return;
+        }
+        if (leader == null) {
+            leader = new Caller(node.platform(), node.routes().config().members(node.group()), node.key());
+        }
+        if (leader.unanswered() == 0) {
+            leader.call(false, call, this);
+        }
+    }
+
+    @Override
+    public void onReply(DirectBuffer reply) {
+        closingIsDue &= !(OmsReply.CODEC.decode(reply) instanceof OmsReply.DaysClosed);
+    }
+
+    /** It is still due, and is asked for again. */
+    @Override
+    public void onRejected(String cause) {}
+
+    private void takeNotes() {
+        List<ClockNotes.Matching> others = new ArrayList<>();
+        matching.forEach((group, other) -> others.add(new ClockNotes.Matching(
+                group, ClockNotes.rounded(other.sharedSettingMs), other.aheadSequence, other.doneSequence)));
+        var now = new ClockNotes(settingsMs.stream().map(ClockNotes::rounded).toList(), others, closingIsDue);
+        if (!now.equals(notes)) {
+            notes = now;
+            now.writeTo(node.scratchpad());
         }
     }
 
@@ -88,8 +158,9 @@ final class ClockReturns {
     /** Returns whether the matching group may still be ahead. In a quiet market only a question would show its return. */
     private boolean awaitsReturn(int group, TradeDates dates, long steadyMs) {
         Matching other = matching.computeIfAbsent(group, first -> new Matching());
-        boolean misdated = dates.aheadSequence() > other.doneSequence;
-        boolean agrees = dates.agreedSequence() > dates.aheadSequence();
+        other.aheadSequence = Math.max(other.aheadSequence, dates.aheadSequence());
+        boolean misdated = other.aheadSequence > other.doneSequence;
+        boolean agrees = dates.agreedSequence() > other.aheadSequence;
         if (misdated && !settingsMs.isEmpty() && !isSame(other.sharedSettingMs, settingInForceMs())) {
             // It is this group that has moved, so their dates may be right.
             other.sharedSettingMs = 0;
@@ -99,12 +170,18 @@ final class ClockReturns {
                 // The questions' entries will give this group a setting.
                 return true;
             }
-            closingIsDue |= isSame(other.sharedSettingMs, settingInForceMs());
-            other.doneSequence = dates.aheadSequence();
+            if (isSame(other.sharedSettingMs, settingInForceMs())) {
+                closingIsDue = true;
+                dueMs = dates.aheadSequence() == other.aheadSequence ? dates.aheadMs() + 1 : Long.MAX_VALUE;
+            }
+            other.doneSequence = other.aheadSequence;
         }
         if (other.agreedSequence != dates.agreedSequence()) {
             other.agreedSequence = dates.agreedSequence();
-            other.sharedSettingMs = dates.agreedMs() - steadyMs;
+            // A receipt that is replayed shows no setting.
+            if (placeOf(dates.agreedMs() - steadyMs) >= 0 || placeOf(other.sharedSettingMs) < 0) {
+                other.sharedSettingMs = dates.agreedMs() - steadyMs;
+            }
         }
         return misdated && !agrees && (settingsMs.isEmpty() || isSame(other.sharedSettingMs, settingInForceMs()));
     }
@@ -117,36 +194,51 @@ final class ClockReturns {
         return Math.abs(settingMs - otherMs) <= Closings.MAX_SKEW_MS;
     }
 
-    private void onEntry(long settingMs, long steadyMs) {
-        long aheadMs = 0;
-        for (int at = settingsMs.size() - 1; at >= 0; at--) {
-            if (isSame(settingsMs.getLong(at), settingMs)) {
-                if (aheadMs > 0) {
-                    closingIsDue = true;
-                    // They may have jumped with this group, and have yet to return.
-                    matching.values().forEach(other -> other.sharedSettingMs = settingMs);
-                }
-                while (settingsMs.size() > at + 1) {
-                    settingsMs.removeAt(at + 1);
-                }
-                settingsMs.setLong(at, settingMs);
-                candidateMs = 0;
-                return;
-            }
-            aheadMs = Math.max(aheadMs, settingsMs.getLong(at) - settingMs);
+    /** It is -1 for a setting that is not known. */
+    private int placeOf(long settingMs) {
+        int at = settingsMs.size() - 1;
+        while (at >= 0 && !isSame(settingsMs.getLong(at), settingMs)) {
+            at--;
         }
+        return at;
+    }
+
+    private boolean hasLaterSettingAfter(int place, long settingMs) {
+        for (int at = place + 1; at < settingsMs.size(); at++) {
+            if (settingsMs.getLong(at) > settingMs) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** An entry that is replayed or comes late looks like a setting that is behind, but never like one ahead of them all. */
+    private void onEntry(long timeMs, long steadyMs) {
+        long settingMs = timeMs - steadyMs;
         if (Math.abs(settingMs - candidateMs) > PACE_MS / 4) {
             candidateMs = settingMs;
             candidateSinceMs = steadyMs;
         }
-        // An entry that is replayed or comes late looks like a setting that is behind, but never like one ahead of them
-        // all.
-        if ((!settingsMs.isEmpty() && aheadMs == 0) || steadyMs - candidateSinceMs >= PACE_MS) {
+        boolean keepsPace = steadyMs - candidateSinceMs >= PACE_MS;
+        int at = placeOf(settingMs);
+        boolean isBack = hasLaterSettingAfter(at, settingMs);
+        if (at < 0 && (keepsPace || !(isBack || settingsMs.isEmpty()))) {
             if (settingsMs.size() == MOST_SETTINGS) {
-                settingsMs.removeAt(0);
+                settingsMs.removeAt(MOST_SETTINGS / 2);
             }
             settingsMs.addLong(settingMs);
             closingIsDue = false;
+        } else if (at >= 0 && (keepsPace || isSame(timeMs, node.platform().epochMillis()))) {
+            if (isBack) {
+                closingIsDue = true;
+                dueMs = timeMs - timeMs % 1_000;
+                // They may have jumped with this group, and have yet to return.
+                matching.values().forEach(other -> other.sharedSettingMs = settingMs);
+            }
+            while (settingsMs.size() > at + 1) {
+                settingsMs.removeAt(at + 1);
+            }
+            settingsMs.setLong(at, settingMs);
         }
     }
 }

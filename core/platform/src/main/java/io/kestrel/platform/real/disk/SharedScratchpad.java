@@ -109,9 +109,10 @@ public final class SharedScratchpad implements Scratchpad {
             if (!Files.getOwner(path).equals(Files.getOwner(Path.of("/proc/self")))) {
                 throw new IOException(path + " belongs to another user");
             }
-            // Writing claims the page now. If the folder is full, a store to a mapped hole would crash the JVM.
-            if (file.size() < CAPACITY) {
-                file.write(ByteBuffer.allocate(CAPACITY), 0);
+            // Writing claims the pages now. If the folder is full, a store to a mapped hole would crash the JVM.
+            // An earlier release's file is shorter, and keeps what it has.
+            while (file.size() < CAPACITY) {
+                file.write(ByteBuffer.allocate(CAPACITY - (int) file.size()), file.size());
             }
             return new UnsafeBuffer(file.map(FileChannel.MapMode.READ_WRITE, 0, CAPACITY));
         }

@@ -1,5 +1,6 @@
 package io.kestrel.platform.real.disk;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -94,6 +95,19 @@ class StorageTest {
             pad.write(1, new UnsafeBuffer(new byte[] {8}));
             assertThat(SharedScratchpad.open(cluster, "a").read()).startsWith(7, 8, 0);
             assertThat(pad.look()).isEmpty();
+        } finally {
+            SharedScratchpad.delete(cluster, "a");
+        }
+    }
+
+    @Test
+    void anEarlierReleasesShorterScratchpadKeepsItsBytes() throws IOException {
+        String cluster = UUID.randomUUID().toString();
+        try {
+            Files.write(SharedScratchpad.path(cluster, "a"), Arrays.copyOf(new byte[] {7}, Scratchpad.WITNESS_BYTES));
+            assertThat(SharedScratchpad.open(cluster, "a").read())
+                    .hasSize(Scratchpad.CAPACITY)
+                    .startsWith(7, 0);
         } finally {
             SharedScratchpad.delete(cluster, "a");
         }
