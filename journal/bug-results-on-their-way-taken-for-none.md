@@ -13,4 +13,4 @@ A range that has not ended claims only what has been answered, and is as before.
 
 **Test.** `RecordedRequestsTest.resultsThatWaitForTheBusAreNotTakenForNone`.
 
-A related lead, that the newest rows are left out if their only ledger dies during the command, did not show: `RequestRecordTest.failsIfTheOnlyCopyOfTheNewestRowsDiesAtAnyQuestion`.
+A related lead, that the newest rows are left out if their only ledger dies during the command, did not show, whichever question it died at. `RecordGapsTest.theRecordMustReachWhatWasAwaitedWhicheverCopyAnswersThen` guards it.

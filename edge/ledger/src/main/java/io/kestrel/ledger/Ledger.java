@@ -22,7 +22,10 @@ import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
+import io.kestrel.requests.IdleShelf;
 import io.kestrel.requests.RequestSource;
+import io.kestrel.requests.Shelf;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +55,7 @@ public final class Ledger {
     private final Map<String, Posting> postings = new LinkedHashMap<>();
     private final Connections connections;
     private final Map<Integer, Recording> recordings = new LinkedHashMap<>();
+    private final Map<Integer, IdleShelf> formerShelves = new LinkedHashMap<>();
     private final ServerNames serverNames = new ServerNames();
     private ClusterConfig config;
     private String hazard = "";
@@ -217,9 +221,18 @@ public final class Ledger {
         if (recording != null) {
             return recording.shelf.source();
         }
-        return question -> {
-            throw new KestrelException("this ledger does not record oms-" + omsGroup);
-        };
+        if (omsGroup < 1 || omsGroup > config.groups("oms")) {
+            return question -> {
+                throw new KestrelException("this ledger does not record oms-" + omsGroup);
+            };
+        }
+        NodeConfig own = config.node(name);
+        long retentionMs =
+                Duration.ofDays(Ledgers.requestRetentionDays(config, omsGroup)).toMillis();
+        return formerShelves.computeIfAbsent(
+                omsGroup,
+                group -> new IdleShelf(
+                        new Shelf(own.dataDir(), config.id(), group), () -> System.currentTimeMillis() - retentionMs));
     }
 
     private Recording.Others othersRecording(int omsGroup) {
@@ -230,6 +243,11 @@ public final class Ledger {
                 .toList();
         return new Recording.Others(
                 others.stream().map(other -> peers.requestsOf(other, omsGroup)).toList(),
+                Ledgers.all(config).stream()
+                        .map(NodeConfig::name)
+                        .filter(other -> !other.equals(name) && !others.contains(other))
+                        .map(other -> peers.requestsOf(other, omsGroup))
+                        .toList(),
                 others.stream()
                         .flatMap(other -> peers.holdingsOf(other).requestsOf(omsGroup).stream())
                         .toList(),

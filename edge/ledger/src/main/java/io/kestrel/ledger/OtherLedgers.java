@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -63,9 +64,9 @@ final class OtherLedgers {
         return holdings.getOrDefault(ledger, PostedExtents.NONE);
     }
 
-    /** One that has not just said that it records the group is not asked. It may be frozen, or of a release that would close the link. */
+    /** One that has not just answered is not asked, since it may be frozen. */
     RequestSource requestsOf(String ledger, int omsGroup) {
-        if (holdingsOf(ledger).requestsOf(omsGroup).isPresent()) {
+        if (holdings.containsKey(ledger)) {
             return requireNonNull(clients.get(ledger)).requests(omsGroup);
         }
         return question -> {
@@ -128,17 +129,17 @@ final class OtherLedgers {
         long beforeNs = platform.nanoTime();
         worker.call(() -> ask(client), answer -> {
             askedNs.put(name, beforeNs);
-            holdings.put(name, answer);
+            answer.ifPresentOrElse(said -> holdings.put(name, said), () -> holdings.remove(name));
             keepAsking(name, worker);
         });
     }
 
-    private static PostedExtents ask(LedgerClient client) {
+    private static Optional<PostedExtents> ask(LedgerClient client) {
         LockSupport.parkNanos(ASK_NS);
         try {
-            return client.holdings(TIMEOUT);
+            return Optional.of(client.holdings(TIMEOUT));
         } catch (KestrelException away) {
-            return PostedExtents.NONE;
+            return Optional.empty();
         }
     }
 }

@@ -37,8 +37,21 @@ final class Recording {
     /** An idle group has no entry of its own in which to notice that the hour is over. */
     private static final long NUDGE_NS = 60_000_000_000L;
 
-    /** The other ledgers that post the group, as of now. One that is away has a source that fails, and no point. */
-    record Others(List<RequestSource> sources, List<Point> reached, int copiesNeeded, List<Member> omsMembers) {
+    /**
+     * The other ledgers that post the group, as of now. One that is away has a source that fails, and no point.
+     *
+     * @param former the rest, which may have parts from an earlier placement
+     */
+    record Others(
+            List<RequestSource> sources,
+            List<RequestSource> former,
+            List<Point> reached,
+            int copiesNeeded,
+            List<Member> omsMembers) {
+        List<RequestSource> all() {
+            return Stream.concat(sources.stream(), former.stream()).toList();
+        }
+
         boolean isAheadOf(Point own) {
             return reached.stream().anyMatch(own::isBefore);
         }
@@ -94,7 +107,8 @@ final class Recording {
         Others now = others.get();
         boolean behind = !hasCaughtUp && now.isAheadOf(written);
         hasCaughtUp |= !behind && now.reached.size() == now.sources.size();
-        return behind || (!now.reached.isEmpty() && written.life() != 0 && curator.isBehind());
+        return behind
+                || (!(now.reached.isEmpty() && now.former.isEmpty()) && written.life() != 0 && curator.isBehind());
     }
 
     boolean isStuck() {
@@ -136,7 +150,7 @@ final class Recording {
     private boolean advance(Others now) throws IOException {
         boolean more = false;
         try {
-            more = recorder.step(followers, now.sources);
+            more = recorder.step(followers, now.all());
         } catch (Recorder.Stranded e) {
             throw e;
         } catch (KestrelException away) {
@@ -149,7 +163,7 @@ final class Recording {
     }
 
     private void keepCurating(Worker worker) {
-        List<RequestSource> peers = others.get().sources;
+        List<RequestSource> peers = others.get().all();
 
         worker.call(() -> curate(peers), found -> {
             findings = found;

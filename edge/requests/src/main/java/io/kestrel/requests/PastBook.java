@@ -45,6 +45,10 @@ public final class PastBook {
         this.timeMs = timeMs;
     }
 
+    public Instrument instrument() {
+        return instrument;
+    }
+
     /**
      * Reads from the last census before the time, until nothing earlier can follow.
      *
@@ -52,6 +56,11 @@ public final class PastBook {
      * @param lostNothing whether the restore that began a generation is proved to have lost nothing
      */
     public void add(RequestRecord record, Runnable drain, IntPredicate lostNothing) {
+        add(record, drain, lostNothing, generation -> false);
+    }
+
+    /** {@code keptResults} says whether that restore is proved to go on from a state that had every result through the time. */
+    public void add(RequestRecord record, Runnable drain, IntPredicate lostNothing, IntPredicate keptResults) {
         Chain chain = record.chain(Point.START, 0);
         Optional<Point> census = censusIn(chain);
         if (census.isEmpty()) {
@@ -75,7 +84,9 @@ public final class PastBook {
         }
         int last = end < 0 ? all.size() : end;
         requireWhole(chain, first, last);
-        requireNothingLost(chain, first, last, lostNothing);
+        Optional<NotRecordedException> ifAReceiptIsDue =
+                requireNoResultLost(chain, first, last, lostNothing, keptResults);
+        long dueBefore = receiptsDue();
         var filter = new Question.Filter(0, instrument.id());
         for (int at = first; at < all.size() && at <= last && !isRestoredSince(start, all.get(at)); at++) {
             Stretch stretch = all.get(at);
@@ -88,11 +99,42 @@ public final class PastBook {
             }
             record.scan(stretch, PartTable.RESULTS, filter, this::onEvent);
         }
+        if (ifAReceiptIsDue.isPresent() && receiptsDue() > dueBefore) {
+            throw ifAReceiptIsDue.get();
+        }
         if (orders.values().stream().anyMatch(order -> order.isUnsure && order.isPending && order.open > 0)) {
             throw new NotRecordedException(
                     "the record of requests does not say whether an order had reached its book at "
                             + Instant.ofEpochMilli(timeMs));
         }
+    }
+
+    /** How many orders a receipt would put on the book. Triggers come that way too. */
+    private long receiptsDue() {
+        return orders.values().stream()
+                .filter(order -> order.open > 0 && (order.isPending || order.waits))
+                .count();
+    }
+
+    /** Whether the state that a generation was restored from had a result after the time. Rows have no IDs, so only whole parts show that. */
+    public boolean isPassedIn(RequestRecord record, int generation) {
+        Chain chain = record.chain(Point.START, timeMs);
+        Point kept = chain.stretches.stream()
+                .filter(stretch -> Generations.of(stretch.start().id()) == generation)
+                .map(stretch -> chain.summary(stretch.first()).goesOnFrom())
+                .findFirst()
+                .filter(point -> Generations.of(point.id()) < generation)
+                .orElse(Point.START);
+        return chain.stretches.stream()
+                .anyMatch(stretch ->
+                        stretch.life() == kept.life() && !kept.isBefore(stretch.end()) && passes(chain, stretch));
+    }
+
+    private boolean passes(Chain chain, Stretch stretch) {
+        return stretch.lastMs() > timeMs
+                && chain.summary(stretch.last()).reached().stream()
+                        .anyMatch(reached ->
+                                reached.matchingGroup() == instrument.matchingGroup() && reached.timeMs() > timeMs);
     }
 
     /** From the start of one stretch through that of another, and around the time itself. */
@@ -110,25 +152,39 @@ public final class PastBook {
         }
     }
 
-    /** What a life did after its last recorded row may have been lost with it, and so may earlier results that had yet to come. */
-    private void requireNothingLost(Chain chain, int first, int lastNeeded, IntPredicate lostNothing) {
+    /**
+     * What a life did after its last recorded row may have been lost with it, and so may earlier results that had yet to come.
+     *
+     * @return the refusal, if only receipts may be lost
+     */
+    private Optional<NotRecordedException> requireNoResultLost(
+            Chain chain, int first, int lastNeeded, IntPredicate lostNothing, IntPredicate keptResults) {
         List<Stretch> all = chain.stretches;
         int next = first;
         while (next < all.size() && all.get(next).life() == all.get(first).life()) {
             next++;
         }
         if (next == all.size()) {
-            return;
+            return Optional.empty();
         }
         long recordedMs =
                 chain.lastDated(next - 1).map(last -> last.part().lastMs()).orElse(0L);
-        if ((timeMs >= recordedMs || lastNeeded >= next)
-                && !(isRestoredSince(all.get(first).start(), all.get(next))
-                        && lostNothing.test(Generations.of(all.get(next).start().id())))) {
-            throw new NotRecordedException(
-                    "a restore or forced admission may have lost what came after " + Instant.ofEpochMilli(recordedMs)
-                            + ", or was still to come from matching, before any ledger had recorded it");
+        int generation = Generations.of(all.get(next).start().id());
+        boolean restored = isRestoredSince(all.get(first).start(), all.get(next));
+        if ((timeMs < recordedMs && lastNeeded < next) || (restored && lostNothing.test(generation))) {
+            return Optional.empty();
         }
+        var refusal = new NotRecordedException(
+                "a restore or forced admission may have lost what came after " + Instant.ofEpochMilli(recordedMs)
+                        + ", or was still to come from matching, before any ledger had recorded it");
+        // A promotion's groups stand at different results. It skips a generation, in which it delivers the rest.
+        if (generation == Generations.of(all.get(first).start().id()) + 1
+                && chain.summary(all.get(next).first()).goesOnFrom().life()
+                        == all.get(first).life()
+                && keptResults.test(generation)) {
+            return Optional.of(refusal);
+        }
+        throw refusal;
     }
 
     /** Only after a cut does a receipt name the requests of earlier parts. */
@@ -187,12 +243,7 @@ public final class PastBook {
     private int endOfNeeded(Chain chain, Point start) {
         for (int at = 0; at < chain.stretches.size(); at++) {
             Stretch stretch = chain.stretches.get(at);
-            if (start.isBefore(stretch.end())
-                    && (isRestoredSince(start, stretch)
-                            || (stretch.lastMs() > timeMs
-                                    && chain.summary(stretch.last()).reached().stream()
-                                            .anyMatch(reached -> reached.matchingGroup() == instrument.matchingGroup()
-                                                    && reached.timeMs() > timeMs)))) {
+            if (start.isBefore(stretch.end()) && (isRestoredSince(start, stretch) || passes(chain, stretch))) {
                 return at;
             }
         }

@@ -15,7 +15,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
@@ -156,17 +155,31 @@ public final class RequestRecord {
         copies.forEach(copy -> copy.ask(new Question.Accept(gap)));
     }
 
-    /** When the group was restored or forcibly admitted, if that may have lost requests from between two times before any ledger had them. */
-    public List<Long> lossesMs(long fromMs, long toMs) {
+    /**
+     * When the group was restored or forcibly admitted, if that may have lost rows from between two times before any ledger had them.
+     *
+     * @param matchingGroups how many give results that are wanted. Those may come long after their times
+     */
+    public List<Long> lossesMs(long fromMs, long toMs, int matchingGroups) {
         Chain chain = chain(Point.START, fromMs);
         List<Stretch> all = chain.stretches;
-        return IntStream.range(1, all.size())
-                .takeWhile(at -> all.get(at - 1).lastMs() <= toMs
-                        || !all.get(at - 1).last().sealed())
-                .filter(at -> all.get(at).life() != all.get(at - 1).life())
-                .mapToObj(chain::latestBefore)
-                .filter(timeMs -> timeMs >= fromMs && timeMs != Long.MAX_VALUE)
-                .toList();
+        List<Long> lossesMs = new ArrayList<>();
+        for (int first = 0, at = 1; at < all.size(); at++) {
+            if (all.get(at).life() != all.get(first).life()) {
+                List<Stretch> life = all.subList(first, at);
+                boolean isPast = life.stream()
+                        .anyMatch(one -> one.lastMs() > toMs && one.last().sealed());
+                if (!isPast || !hasResultsThrough(chain, life, toMs, matchingGroups)) {
+                    lossesMs.add(chain.latestBefore(at));
+                }
+                if (isPast) {
+                    break;
+                }
+                first = at;
+            }
+        }
+        lossesMs.removeIf(timeMs -> timeMs < fromMs || timeMs == Long.MAX_VALUE);
+        return lossesMs;
     }
 
     /** No row from before a life is later. It is empty if the group had no request until then, and the record has none. */
@@ -185,7 +198,12 @@ public final class RequestRecord {
     /** Whether it shows that none of so many matching groups has a result through a time that is still to come. */
     public boolean hasResultsThrough(long timeMs, int matchingGroups) {
         Chain chain = chain(Point.START, timeMs);
-        return chain.stretches.stream()
+        return hasResultsThrough(chain, chain.stretches, timeMs, matchingGroups);
+    }
+
+    private static boolean hasResultsThrough(Chain chain, List<Stretch> stretches, long timeMs, int matchingGroups) {
+        return stretches.stream()
+                        .filter(stretch -> stretch.lastMs() > timeMs)
                         .flatMap(stretch -> chain.summary(stretch.last()).reached().stream())
                         .filter(reached -> reached.timeMs() > timeMs)
                         .map(Summary.Reached::matchingGroup)

@@ -121,7 +121,7 @@ public final class Shelf {
     }
 
     private List<Path> files() throws IOException {
-        if (!Files.exists(folder)) {
+        if (Files.notExists(folder)) {
             return List.of();
         }
         try (Stream<Path> files = Files.walk(folder, 2, FileVisitOption.FOLLOW_LINKS)) {

@@ -182,6 +182,41 @@ final class RecordGapsTest {
         rest(1);
         copy.catchUp();
         assertThatThrownBy(() -> bids(copy, outageMs, false)).hasMessageContaining("still to come from matching");
+        assertThat(copy.record().lossesMs(0, outageMs, 1)).as("of results").hasSize(1);
+        assertThat(copy.record().lossesMs(0, outageMs, 0)).as("of requests").isEmpty();
+    }
+
+    @Test
+    void norIsOneWhoseResultsWereKeptButNotItsReceipts() throws IOException {
+        rest(3);
+        venue.held.add("receipts-1-1");
+        rest(1);
+        var book = new PastBook(TestVenue.INSTRUMENTS.get(0), venue.timeMs);
+        TestCopy copy = copy("a").catchUp();
+        venue.lose(() -> venue.timeMs += 100, true);
+
+        assertThatThrownBy(() -> book.add(copy.catchUp().record(), () -> {}, generation -> false, generation -> true))
+                .hasMessageContaining("still to come from matching");
+    }
+
+    @Test
+    void aFormerHoldersPartsLeaveNoGapOnceTheyArePastTheRetention() throws IOException {
+        venue = new TestVenue(1, 6);
+        rest(1);
+        stop(copy("former").catchUp());
+        var former = new IdleShelf(copy("former").shelf, () -> venue.timeMs - DAY_MS);
+        assertHasAll(new RequestRecord(List.of(former)));
+        for (int hour = 0; hour < 80; hour++) {
+            venue.timeMs += HOUR_MS;
+            rest(1);
+        }
+        TestCopy present = copy("present").catchUp();
+        present.curate(1, venue.timeMs, former);
+
+        List<long[]> rows = new ArrayList<>();
+        new AccountRecord(new RequestRecord(List.of(present.shelf.source(), former)), 1)
+                .read(PartTable.REQUESTS, OptionalLong.empty(), Long.MAX_VALUE, rows::add);
+        assertThat(rows).hasSizeBetween(24, 50);
     }
 
     @Test

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Block;
@@ -20,7 +19,6 @@ import io.kestrel.protocol.Writer;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -178,28 +176,6 @@ final class RequestRecordTest {
         }
 
         assertThat(comparison.faults()).hasSize(differs ? 1 : 0);
-    }
-
-    @Test
-    void failsIfTheOnlyCopyOfTheNewestRowsDiesAtAnyQuestion() {
-        var venue = new TestVenue(1, 5);
-        venue.refuse(false, 3);
-        TestCopy behind = new TestCopy(venue, folder.resolve("behind"), 1).catchUp();
-        venue.refuse(false, 3);
-        TestCopy ahead = new TestCopy(venue, folder.resolve("ahead"), 1).catchUp();
-        List<String> outcomes = new ArrayList<>();
-        for (int answers = 0; answers < 10; answers++) {
-            int[] left = {answers};
-            RequestSource dying = question -> (left[0]-- > 0 ? ahead.shelf.source() : TestCopy.AWAY).ask(question);
-            var record = new RequestRecord(List.of(behind.shelf.source(), dying));
-            try {
-                record.await(ahead.recorder.end(), Duration.ZERO);
-                outcomes.add(TestCopy.rows(record, 1, PartTable.REQUESTS).size() + " rows");
-            } catch (KestrelException e) {
-                outcomes.add("failed");
-            }
-        }
-        assertThat(outcomes).containsOnly("failed", "6 rows");
     }
 
     @Test
@@ -446,7 +422,7 @@ final class RequestRecordTest {
                 false);
         venue.refuse(false, 4);
         assertThat(copy.catchUp().rows(1, PartTable.REQUESTS)).hasSize(9);
-        assertThat(copy.record().lossesMs(0, Long.MAX_VALUE)).containsExactly(venue.timeMs - 4);
+        assertThat(copy.record().lossesMs(0, Long.MAX_VALUE, 0)).containsExactly(venue.timeMs - 4);
     }
 
     @Test

@@ -58,6 +58,7 @@ class LostListingsTest {
             local.ok("change-tick --instrument 2 --tick 7");
             trade(local, 5, 2, 4);
 
+            assertThat(local.ok("book I1" + then)).containsExactly("side,price,quantity", "sell,60000,9");
             assertThat(local.ok("book I2" + then)).containsExactly("side,price,quantity");
             JsonNode closed = awaitItems("closed-orders", "orders", 4);
             assertThat(closed.findValuesAsText("symbol")).containsExactly("I2", "I1", "NEW", "I2");

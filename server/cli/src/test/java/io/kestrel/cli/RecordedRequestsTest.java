@@ -6,6 +6,7 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -145,6 +146,94 @@ class RecordedRequestsTest {
             local.ok("up");
             assertThat(local.ok(results)).hasSize(2).last().asString().contains("fill");
         }
+    }
+
+    @Test
+    void theRecordFollowsItsPlacementAndOneUnreadableFolderStopsNoReader() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            Path file = local.dir().resolve("cluster.toml");
+            Files.writeString(
+                    file, Files.readString(file) + "\n[[stream]]\nname = \"trades-1\"\nledger = \"ledger-1\"\n");
+            try (Cluster cluster = local.open();
+                    var buyer = new TestTrader(cluster, cluster.tradeKey(1))) {
+                assertThat(buyer.buy(1, 10, 1)).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
+            }
+            local.ok("seal-requests");
+            local.awaitStatus(
+                    "a trim",
+                    status -> status.stream("requests-1")
+                            .filter(stream -> stream.trimmedId() == stream.lastId())
+                            .isPresent());
+            List<String> recorded = local.ok("requests --account 1");
+            local.ok("add-ledger --hosts 127.0.0.1");
+            local.ok("down");
+            Files.writeString(file, Files.readString(file).replace("ledger = \"ledger-1\"", "ledger = \"ledger-2\""));
+            local.ok("up");
+
+            assertThat(local.ok("requests --account 1")).hasSize(2).isEqualTo(recorded);
+            assertThat(Await.until(
+                            TestCluster.PATIENCE, () -> files(local, "ledger-2").containsAll(files(local, "ledger-1"))))
+                    .isTrue();
+
+            local.ok("stop ledger-1");
+            Path shelf = local.process("ledger-1").node().dataDir().resolve("requests-1");
+            Files.createDirectory(shelf.resolve("1-999.spool"));
+            assertThat(local.ok("requests --account 1")).isEqualTo(recorded);
+        }
+    }
+
+    @Test
+    void aQuietGroupBarsNoBookFromBeforeTheBackupOfALossyRestore() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id first");
+            local.ok("deposit --account 2 --asset 0 --amount 1000 --id second");
+            String before;
+            String justBefore;
+            String after;
+            try (Cluster cluster = local.open();
+                    var busy = new TestTrader(cluster, cluster.tradeKey(1));
+                    var quiet = new TestTrader(cluster, cluster.tradeKey(2))) {
+                assertThat(quiet.buy(1, 10, 1)).isEqualTo(Outcome.ACCEPTED);
+                before = bookBeforeACancel(local, busy);
+                local.ok("seal-requests");
+                justBefore = bookBeforeACancel(local, busy);
+                local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+                after = bookBeforeACancel(local, busy);
+            }
+            local.ok("down");
+            local.ok("restore --accept-data-loss --from " + dir.resolve("backup"));
+            local.ok("up");
+            local.ok("seal-requests");
+
+            assertThat(local.ok(before)).containsExactly("side,price,quantity", "buy,20,1", "buy,10,1");
+            local.run(after).failedWith(3, "may have lost");
+            KnownBug.expectFailure("desk-5", "may have lost", () -> local.ok(justBefore));
+        }
+    }
+
+    @Test
+    void aFileThatLacksTheAccountsGroupIsRefused() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            Path old =
+                    Files.copy(local.dir().resolve("cluster.toml"), local.dir().resolve("old.toml"));
+            local.ok("add-group oms");
+            local.ok("add-accounts --from 100001 --to 100001 --oms-group 2");
+
+            Run.kestrel(List.of("requests", "--config=" + old, "--account=100001"))
+                    .failedWith(1, "this copy of its file lacks");
+        }
+    }
+
+    /** Returns the command. */
+    private static String bookBeforeACancel(TestCluster local, TestTrader trader) {
+        assertThat(trader.buy(1, 20, 1)).isEqualTo(Outcome.ACCEPTED);
+        List<String> levels = local.ok("book I1");
+        String then = "book I1 --at " + System.currentTimeMillis();
+        local.ok("book I1");
+        assertThat(trader.cancelAll(1)).isEqualTo(Outcome.ACCEPTED);
+        local.ok("verify");
+        assertThat(local.ok(then)).isEqualTo(levels);
+        return then;
     }
 
     /** In the columns of a load's record. */

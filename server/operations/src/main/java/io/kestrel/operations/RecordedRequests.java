@@ -10,6 +10,9 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
+import io.kestrel.requests.IdleShelf;
+import io.kestrel.requests.PastBook;
+import io.kestrel.requests.RequestRecord;
 import io.kestrel.requests.RequestSource;
 import io.kestrel.requests.Shelf;
 import io.kestrel.stream.Positions;
@@ -18,21 +21,31 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One order-management group's record of requests, as an operator reads it. */
 public record RecordedRequests(Cluster cluster, int omsGroup) {
     private static final Duration STATUS = Duration.ofSeconds(5);
 
-    /** Its running ledgers, and the folders of this machine's stopped ones. */
+    /** The running ledgers, and the folders of this machine's stopped ones. Any of them may have had the group under an earlier placement. */
     public List<RequestSource> copies() throws IOException {
         List<RequestSource> copies = new ArrayList<>();
-        for (NodeConfig ledger : ledgers()) {
+        for (NodeConfig ledger : possibleHolders()) {
+            long fromMs = ledgers().contains(ledger) ? 0 : keptFromMs();
             copies.add(
                     LedgerRecord.isStoppedHere(cluster, ledger)
-                            ? new Shelf(ledger.dataDir(), cluster.config().id(), omsGroup).stopped()
+                            ? new IdleShelf(
+                                    new Shelf(ledger.dataDir(), cluster.config().id(), omsGroup), () -> fromMs)
                             : running(ledger));
         }
         return copies;
+    }
+
+    /** Its own ledgers, and then the others. */
+    public List<NodeConfig> possibleHolders() {
+        return Stream.concat(ledgers().stream(), Ledgers.all(cluster.config()).stream())
+                .distinct()
+                .toList();
     }
 
     public List<NodeConfig> ledgers() {
@@ -49,10 +62,7 @@ public record RecordedRequests(Cluster cluster, int omsGroup) {
 
     /** The earliest time that some ledger should still have. */
     public long keptFromMs() {
-        int days = ledgers().stream()
-                .mapToInt(NodeConfig::requestRetentionDays)
-                .max()
-                .orElseThrow();
+        int days = Ledgers.requestRetentionDays(cluster.config(), omsGroup);
         return Math.max(0, System.currentTimeMillis() - Duration.ofDays(days).toMillis());
     }
 
@@ -64,6 +74,23 @@ public record RecordedRequests(Cluster cluster, int omsGroup) {
                     .name();
             Positions now = Positions.of(cluster.node(leader).status(STATUS));
             return Generations.of(now.output(Streams.changes(omsGroup)).last().id()) < generation;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Whether the restore that began a generation went on from beyond a book's time. A backup has all groups at the same result,
+     * so any group's record can show that.
+     */
+    public boolean keptResultsOf(PastBook book, int generation) {
+        try {
+            for (int group = 1; group <= cluster.config().groups("oms"); group++) {
+                if (book.isPassedIn(new RequestRecord(new RecordedRequests(cluster, group).copies()), generation)) {
+                    return true;
+                }
+            }
+            return false;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -58,6 +58,14 @@ public final class Ledgers {
         return LedgerQuorum.of(config, stream).placed();
     }
 
+    /** The longest for which any of a group's ledgers keeps its requests. */
+    public static int requestRetentionDays(ClusterConfig config, int omsGroup) {
+        return posting(config, Streams.trades(omsGroup)).stream()
+                .mapToInt(NodeConfig::requestRetentionDays)
+                .max()
+                .orElseThrow();
+    }
+
     /** A ledger's name as a consumer. The bus keeps these names from read keys. */
     public static String cursorOf(String ledger) {
         return BusCall.cursorOfLedger(ledger);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What each instrument's number meant in each generation. A restore that loses a listing frees its number, so an old row must not be
@@ -54,6 +55,14 @@ public final class PastListings {
     public Optional<Instrument> find(int generation, int instrument) {
         return Optional.ofNullable(byGeneration.floorEntry(generation))
                 .map(known -> known.getValue().get(instrument));
+    }
+
+    /** Those that had a symbol at some time in a generation. */
+    public List<Instrument> holdersOf(String symbol, int generation) {
+        return Stream.ofNullable(byGeneration.floorEntry(generation))
+                .flatMap(known -> known.getValue().values().stream())
+                .filter(then -> then.symbol().equals(symbol))
+                .toList();
     }
 
     /** Whether the rows that a generation has under this instrument's number are its own. */

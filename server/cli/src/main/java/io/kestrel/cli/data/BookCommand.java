@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -75,16 +76,22 @@ public final class BookCommand extends ClusterCommand {
                 }
                 return;
             }
-            Function<Boolean, NavigableMap<Long, BigInteger>> levels = atMs == null
-                    ? present(cluster, instrument)::levels
-                    : pastOfSymbol(cluster, instrument, atMs)::levels;
-            out.row("side", "price", "quantity");
-            for (boolean buy : new boolean[] {true, false}) {
-                levels.apply(buy).entrySet().stream()
-                        .limit(depth)
-                        .forEach(level -> out.row(
-                                buy ? "buy" : "sell", listed.price(level.getKey()), listed.quantity(level.getValue())));
+            if (atMs == null) {
+                print(listed, present(cluster, instrument)::levels, out);
+            } else {
+                PastBook book = pastOfSymbol(cluster, instrument, atMs);
+                print(Listed.of(book.instrument()), book::levels, out);
             }
+        }
+    }
+
+    private void print(Listed listed, Function<Boolean, NavigableMap<Long, BigInteger>> levels, Output out) {
+        out.row("side", "price", "quantity");
+        for (boolean buy : new boolean[] {true, false}) {
+            levels.apply(buy).entrySet().stream()
+                    .limit(depth)
+                    .forEach(level -> out.row(
+                            buy ? "buy" : "sell", listed.price(level.getKey()), listed.quantity(level.getValue())));
         }
     }
 
@@ -110,7 +117,20 @@ public final class BookCommand extends ClusterCommand {
                     + " had no orders at that time, but the symbol may then" + " have belonged to what is now "
                     + String.join(" or ", others) + "; ask for that book by that name");
         }
-        return book;
+        return ofLostHolder(cluster, holder.symbol(), timeMs).orElse(book);
+    }
+
+    /** A listing that a restore has lost has no name today, so its book is given under the symbol that it had. */
+    private static Optional<PastBook> ofLostHolder(Cluster cluster, String symbol, long timeMs) throws IOException {
+        for (Instrument then : listingsIfAnyAreLost(cluster)
+                .map(past -> past.holdersOf(symbol, past.generationAt(timeMs)))
+                .orElse(List.of())) {
+            PastBook book = underItsNumber(cluster, then, timeMs);
+            if (!isEmpty(book)) {
+                return Optional.of(book);
+            }
+        }
+        return Optional.empty();
     }
 
     /** The renamed instruments, less those whose symbol is known to have gone to another. Before rules 5 that was not recorded. */
@@ -141,26 +161,38 @@ public final class BookCommand extends ClusterCommand {
         return book.levels(true).isEmpty() && book.levels(false).isEmpty();
     }
 
+    /** The orders under its number may have been those of a listing that a restore has lost. */
     private static PastBook past(Cluster cluster, Instrument instrument, long timeMs) throws IOException {
+        PastBook book = underItsNumber(cluster, instrument, timeMs);
+        boolean isItsOwn = isEmpty(book)
+                || listingsIfAnyAreLost(cluster)
+                        .map(past -> past.isSameIn(past.generationAt(timeMs), instrument))
+                        .orElse(true);
+        return isItsOwn ? book : new PastBook(instrument, timeMs);
+    }
+
+    private static PastBook underItsNumber(Cluster cluster, Instrument instrument, long timeMs) throws IOException {
         new LoggedGroups(cluster).requireInFile();
         var book = new PastBook(instrument, timeMs);
         for (int group = 1; group <= cluster.config().groups("oms"); group++) {
             var recorded = new RecordedRequests(cluster, group);
             var record = new RequestRecord(recorded.copies());
-            book.add(record, () -> RequestCommands.awaitResults(recorded, record), recorded::lostNothingAt);
+            book.add(
+                    record,
+                    () -> RequestCommands.awaitResults(recorded, record),
+                    recorded::lostNothingAt,
+                    generation -> recorded.keptResultsOf(book, generation));
         }
-        return isEmpty(book) || hadItsNumber(cluster, instrument, timeMs) ? book : new PastBook(instrument, timeMs);
+        return book;
     }
 
-    /** If not, the orders under that number were those of a listing that a restore has lost. */
-    private static boolean hadItsNumber(Cluster cluster, Instrument instrument, long timeMs) throws IOException {
+    private static Optional<PastListings> listingsIfAnyAreLost(Cluster cluster) throws IOException {
         if (Generations.of(cluster.venue().groups().get(0).venue().lastReportId()) == 1) {
-            return true;
+            return Optional.empty();
         }
         try (LedgerRecord record = new LedgerRecord(cluster)) {
-            var past = PastListings.read(
-                    record, record.daybooks(), cluster.config().groups("oms"));
-            return past.isSameIn(past.generationAt(timeMs), instrument);
+            return Optional.of(PastListings.read(
+                    record, record.daybooks(), cluster.config().groups("oms")));
         }
     }
 }

@@ -93,7 +93,12 @@ public final class RequestCommands {
             PartTable table = results ? PartTable.RESULTS : PartTable.REQUESTS;
             try (Output out = new Output()) {
                 for (Source source : sources(cluster)) {
-                    print(source.record, Math.min(toMs - 1, source.lastMs), table, out);
+                    print(
+                            source.record,
+                            Math.min(toMs - 1, source.lastMs),
+                            cluster.config().groups("matching"),
+                            table,
+                            out);
                 }
                 if (unknown != null && !headed) {
                     throw unknown;
@@ -102,16 +107,16 @@ public final class RequestCommands {
             }
         }
 
-        private void print(RequestRecord record, long lastMs, PartTable table, Output out) {
+        private void print(RequestRecord record, long lastMs, int matchingGroups, PartTable table, Output out) {
             if (fromMs != null && fromMs > lastMs) {
                 return;
             }
             if (fromMs == null && record.startMs() != 0) {
                 System.err.println("kestrel: the record of requests starts at " + TimeArgument.print(record.startMs()));
             }
-            for (long lossMs : record.lossesMs(fromMs == null ? 0 : fromMs, lastMs)) {
+            for (long lossMs : record.lossesMs(fromMs == null ? 0 : fromMs, lastMs, results ? matchingGroups : 0)) {
                 System.err.println("kestrel: the restore or forced admission at " + TimeArgument.print(lossMs)
-                        + " may have lost requests that no ledger had yet recorded");
+                        + " may have lost " + (results ? "results" : "requests") + " that no ledger had yet recorded");
             }
             OptionalLong firstMs = fromMs == null ? OptionalLong.empty() : OptionalLong.of(fromMs);
             new AccountRecord(record, account).read(table, firstMs, lastMs, row -> {
@@ -140,6 +145,7 @@ public final class RequestCommands {
                 new LoggedGroups(cluster).requireInFile();
                 unknown = e;
             } catch (KestrelException e) {
+                new LoggedGroups(cluster).requireRecordedInFile();
                 System.err.println("kestrel: the latest requests may be missing: " + e.getMessage());
             }
             List<Source> sources = new ArrayList<>();
@@ -204,8 +210,9 @@ public final class RequestCommands {
         public void run(Cluster cluster) {
             for (int group = 1; group <= cluster.config().groups("oms"); group++) {
                 var recorded = new RecordedRequests(cluster, group);
-                var record = new RequestRecord(
-                        recorded.ledgers().stream().map(recorded::running).toList());
+                var record = new RequestRecord(recorded.possibleHolders().stream()
+                        .map(recorded::running)
+                        .toList());
                 List<RecordGap> gaps = gapsOfAll(record, recorded.keptFromMs());
                 for (RecordGap gap : gaps) {
                     record.accept(gap);

@@ -1,6 +1,5 @@
 package io.kestrel.node.common;
 
-import io.kestrel.platform.Scratchpad;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.config.ClusterConfig;
@@ -10,6 +9,7 @@ import io.kestrel.node.routes.Routes;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scratchpad;
 import io.kestrel.replication.raft.Replica;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.apply.MachineAdapter;

@@ -1,9 +1,5 @@
 package io.kestrel.node.oms;
 
-import org.jspecify.annotations.Nullable;
-import org.agrona.DirectBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import io.kestrel.client.Caller;
 import io.kestrel.node.common.CommonParts;
 import io.kestrel.oms.OmsMachine;
@@ -12,9 +8,13 @@ import io.kestrel.oms.output.TradeDates;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Pressure;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has the group write a closing as soon as its time has jumped ahead and come back. That overrules the false dates, so that their
