@@ -44,8 +44,16 @@ public sealed interface OmsReply {
             @Since(5) List<Matching> matching,
             @Since(5) boolean reportsTransfers,
             @Since(6) int assetDefinitions,
-            @Since(6) int retiredInstruments)
+            @Since(6) int retiredInstruments,
+            @Since(6) List<LostResults> lostResults)
             implements OmsReply {}
+
+    /** Results that a restore has passed over. Whatever trades the group had made of them are undone. */
+    record LostResults(int matchingGroup, long afterId, long throughId) {
+        public boolean include(Trade trade) {
+            return trade.matchingGroup == matchingGroup && afterId < trade.resultId && trade.resultId <= throughId;
+        }
+    }
 
     /**
      * How far a matching group with instruments has come with this group's messages.

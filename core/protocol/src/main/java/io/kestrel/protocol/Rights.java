@@ -171,8 +171,10 @@ public final class Rights {
         if (call instanceof OmsCall.CloseDays || call instanceof OmsCall.GetRequestRecord) {
             return RECORD;
         }
+        if (call instanceof OmsCall.GetBust) {
+            return READERS.and(API);
+        }
         if (call instanceof OmsCall.GetConsumers
-                || call instanceof OmsCall.GetBust
                 || call instanceof OmsCall.GetSettings
                 || call instanceof OmsCall.GetTotals
                 || call instanceof OmsCall.GetAuditTrail) {

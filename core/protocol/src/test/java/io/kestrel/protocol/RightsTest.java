@@ -42,7 +42,7 @@ class RightsTest {
 
     @Test
     void anApiOnlyReads() {
-        assertSends(Scope.API, ANY_CALLER + PUBLIC + ACCOUNTS + " Vouch CloseDays Describe GetRequestRecord");
+        assertSends(Scope.API, ANY_CALLER + PUBLIC + ACCOUNTS + " Vouch CloseDays Describe GetRequestRecord GetBust");
         assertReads(Scope.API, "book-1");
     }
 

@@ -26,6 +26,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.NodeMessage;
@@ -473,6 +474,15 @@ public final class OmsMachine implements Machine {
                 settlement.settledThrough(matchingGroup), receivedIds.applyAsLong(Streams.results(matchingGroup)));
     }
 
+    private void noteLostResults() {
+        for (int each = 1; each <= Instrument.MAX_MATCHING_GROUP && state.venue.hasRules6(); each++) {
+            long keptId = settlement.settledThrough(each);
+            if (Generations.of(settledThrough(each)) > Generations.of(keptId)) {
+                state.lostResults.add(new OmsReply.LostResults(each, keptId, settledThrough(each)));
+            }
+        }
+    }
+
     @Override
     public void startGeneration(long generation) {
         if (state.venue.hasRules6()) {
@@ -506,6 +516,7 @@ public final class OmsMachine implements Machine {
             boolean restored = state.venue.takeRestored();
             if (restored) {
                 sessions.brokers.afterRestore();
+                noteLostResults();
                 state.venue.matchingGroups().forEach(matching.states::handOverVenue);
             }
             if (restored || forced) {

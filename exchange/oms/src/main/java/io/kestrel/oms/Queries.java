@@ -169,7 +169,8 @@ final class Queries {
                 venue.matchingGroups().stream().map(states::describe).toList(),
                 venue.reportsTransfers(),
                 state.assets.definitions(),
-                venue.retiredCount());
+                venue.retiredCount(),
+                state.lostResults.slice(0, state.lostResults.size()));
     }
 
     private OmsReply instruments(int afterId) {

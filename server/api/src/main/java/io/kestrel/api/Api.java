@@ -34,7 +34,7 @@ public final class Api {
         this.reader = reader;
         backend = new Backend(cluster.actingWith(reader));
         var history = new MarketHistory(node.dataDir());
-        follower = new MarketFollower(history);
+        follower = new MarketFollower(history, () -> backend.undone());
         NodeConfig.Api settings = node.api().orElseThrow();
         var desk = new Desk(routes(() -> backend, history, follower), keys, settings.callsASecond(), log);
         port = new ApiPort(

@@ -17,6 +17,7 @@ import io.kestrel.operations.venue.DayCloser;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import java.time.Duration;
@@ -141,6 +142,21 @@ final class Backend {
         } finally {
             ledgerCalls.release();
         }
+    }
+
+    Undone undone() {
+        if (cluster.config().generation() == 1) {
+            return Undone.NOTHING;
+        }
+        return new Undone(
+                venue.groups().stream()
+                        .map(group -> group.venue().lostResults())
+                        .toList(),
+                bust -> venue.groups()
+                        .get(bust.buyer().omsGroup() - 1)
+                        .query(new OmsCall.GetBust(bust.id()), OmsReply.BustStatus.class)
+                        .status()
+                        .hasBegun());
     }
 
     /** Says which groups publish trades that this file does not know to read, or nothing. */

@@ -5,6 +5,7 @@ import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.ledger.record.TradeSearch;
+import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
@@ -23,13 +24,18 @@ final class MarketFollower {
     private static final int MOST_TRADES_AT_ONCE = 100_000;
     private static final long STALE_NS = 10_000_000_000L;
 
+    /** No group has this number, so its cursor keeps the {@link Undone#mark} that the history was filled under. */
+    private static final int MARK = 0;
+
     private final MarketHistory history;
+    private final Supplier<Undone> restores;
     private volatile long levelNs = System.nanoTime() - STALE_NS;
     private volatile String cause = "reading the ledgers' trades";
 
     private volatile long latestTradeMs;
 
-    MarketFollower(MarketHistory history) {
+    MarketFollower(MarketHistory history, Supplier<Undone> restores) {
+        this.restores = restores;
         this.history = history;
     }
 
@@ -62,20 +68,38 @@ final class MarketFollower {
                 levelNs = startNs - STALE_NS;
                 return false;
             }
+            Undone undone = restores.get();
+            if (!history.cursor(MARK).equals(undone.mark())) {
+                levelNs = startNs - STALE_NS;
+                history.clear();
+                history.add(MARK, List.of(), undone.mark());
+            }
             ProvedRecord source = record.get();
             boolean more = false;
             for (int group = 1; group <= omsGroups; group++) {
                 int each = group;
-                more |= follow(source, Streams.trades(group), group, MarketFollower::tradeIn, (trades, last) -> {
-                    history.add(each, trades, last);
-                    if (!trades.isEmpty()) {
-                        latestTradeMs = trades.get(trades.size() - 1).timeMs;
-                    }
-                });
-                more |= follow(source, Streams.changes(group), -group, MarketFollower::bustIn, (busts, last) -> {
-                    busts.forEach(trade -> bust(source, omsGroups, trade));
-                    history.add(-each, List.of(), last);
-                });
+                more |= follow(
+                        source,
+                        Streams.trades(group),
+                        group,
+                        message -> tradeIn(message).filter(trade -> !undone.includes(each, trade)),
+                        (trades, last) -> {
+                            history.add(each, trades, last);
+                            if (!trades.isEmpty()) {
+                                latestTradeMs = trades.get(trades.size() - 1).timeMs;
+                            }
+                        });
+                more |= follow(
+                        source,
+                        Streams.changes(group),
+                        -group,
+                        message -> bustIn(message)
+                                .filter(bust -> !undone.includes(bust))
+                                .map(Bust::trade),
+                        (busts, last) -> {
+                            busts.forEach(trade -> bust(source, omsGroups, undone, trade));
+                            history.add(-each, List.of(), last);
+                        });
             }
             cause = source.lack().isEmpty() ? "reading the ledgers' trades" : source.lack();
             levelNs = more || !source.lack().isEmpty() ? levelNs : startNs;
@@ -86,7 +110,7 @@ final class MarketFollower {
         }
     }
 
-    private void bust(RecordSource record, int omsGroups, Trade trade) {
+    private void bust(RecordSource record, int omsGroups, Undone undone, Trade trade) {
         List<KestrelException> doubts = new ArrayList<>();
         Runnable onShortfall = () -> {
             if (!doubts.isEmpty()) {
@@ -95,9 +119,14 @@ final class MarketFollower {
         };
         history.bust(trade, onShortfall, (candle, visitor) -> {
             for (int group = 1; group <= omsGroups; group++) {
+                int each = group;
                 long addedId = history.cursor(group).id();
                 new TradeSearch(through(record, addedId, doubts::add), group, trade.matchingGroup)
-                        .forEach(candle.firstId(), candle.lastId(), addedId, visitor);
+                        .forEach(candle.firstId(), candle.lastId(), addedId, other -> {
+                            if (!undone.includes(each, other)) {
+                                visitor.accept(other);
+                            }
+                        });
             }
         });
     }
@@ -183,11 +212,11 @@ final class MarketFollower {
     }
 
     /** One of a bust's movements stands for it. */
-    private static Optional<Trade> bustIn(Reader message) {
+    private static Optional<Bust> bustIn(Reader message) {
         return Change.CODEC.read(message).event() instanceof Change.Transferred moved
                 ? moved.reversal().stream()
                         .filter(one -> one.buy() && one.part() == Change.Part.PAYMENT)
-                        .map(one -> one.bust().trade())
+                        .map(Change.Reversal::bust)
                         .findFirst()
                 : Optional.empty();
     }

@@ -28,7 +28,7 @@ class DescriptionTest {
                         throw new AssertionError("the description needs no cluster");
                     },
                     history,
-                    new MarketFollower(history));
+                    new MarketFollower(history, () -> Undone.NOTHING));
             JsonNode description = routes.get(0).handler().answer(null, new CallFields(Map.of()));
 
             assertThat(description.findValues("operationId")).hasSameSizeAs(routes);

@@ -45,7 +45,7 @@ class MarketHistoryTest {
         trade(1);
         for (int posted : new int[] {7, 7, 900, TRADES}) {
             try (var history = new MarketHistory(folder)) {
-                step(new MarketFollower(history), record(posted), 2);
+                step(new MarketFollower(history, () -> Undone.NOTHING), record(posted), 2);
             }
         }
 
@@ -57,7 +57,7 @@ class MarketHistoryTest {
     @Test
     void aFileOfAnotherHistoryIsFilledAgain() throws Exception {
         try (var history = new MarketHistory(folder)) {
-            var follower = new MarketFollower(history);
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
             assertThat(follower.trouble()).isNotEmpty();
             trade(1);
             step(follower, record(100), 2);
@@ -82,7 +82,7 @@ class MarketHistoryTest {
                 ? record(kept).read(stream, afterId)
                 : afterId < start.id() ? new Piece.Missing(jump) : new Piece.End(start.id(), "");
         try (var history = new MarketHistory(folder)) {
-            var follower = new MarketFollower(history);
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
             step(follower, record(200), 1);
 
             assertThat(step(follower, restored, 1)).isEqualTo(kept < 200);
@@ -100,8 +100,8 @@ class MarketHistoryTest {
     void aFileThatIsAheadOfTheRecordIsNotServed() throws Exception {
         trade(1);
         try (var history = new MarketHistory(folder)) {
-            step(new MarketFollower(history), record(200), 1);
-            var restarted = new MarketFollower(history);
+            step(new MarketFollower(history, () -> Undone.NOTHING), record(200), 1);
+            var restarted = new MarketFollower(history, () -> Undone.NOTHING);
 
             step(restarted, record(100), 1);
             assertThat(restarted.trouble()).contains("have yet to reach");
@@ -133,7 +133,7 @@ class MarketHistoryTest {
     void aLedgerThatIsBehindOrderManagementIsNotServed() throws Exception {
         trade(1);
         try (var history = new MarketHistory(folder)) {
-            var follower = new MarketFollower(history);
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
 
             follower.step(() -> proved(record(101), ledger(record(100))), 2, Optional::empty);
             assertThat(follower.trouble()).contains("has posted ID 101 of trades-2");
@@ -151,7 +151,7 @@ class MarketHistoryTest {
                 },
                 stream -> new CompletableFuture<>());
         try (var history = new MarketHistory(folder)) {
-            var follower = new MarketFollower(history);
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
 
             follower.step(() -> proved(record(TRADES), frozen, ledger(record(TRADES))), 2, Optional::empty);
 
@@ -164,7 +164,7 @@ class MarketHistoryTest {
     void nothingIsServedOnceTheFileLacksAGroup() throws Exception {
         trade(1);
         try (var history = new MarketHistory(folder)) {
-            var follower = new MarketFollower(history);
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
             step(follower, record(100), 1);
 
             follower.step(() -> proved(record(100), ledger(record(100))), 1, () -> Optional.of("it lacks oms-2"));
@@ -177,7 +177,7 @@ class MarketHistoryTest {
     void aBustWaitsUntilEveryGroupsTradesCanBeReadAgain() throws Exception {
         trade(1);
         try (var history = new MarketHistory(folder)) {
-            var follower = new MarketFollower(history);
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
             step(follower, record(TRADES), 2);
             // Every minute has one trade or two, and some have one of each group.
             List.copyOf(all.subList(0, 100)).stream()
@@ -198,7 +198,7 @@ class MarketHistoryTest {
     void olderTradesTakeThePlacesOfBustedOnes(int busts) throws Exception {
         trade(1);
         try (var history = new MarketHistory(folder)) {
-            var follower = new MarketFollower(history);
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
             step(follower, record(TRADES), 2);
             List.copyOf(all.subList(TRADES - busts, TRADES)).forEach(this::bust);
 
@@ -221,9 +221,9 @@ class MarketHistoryTest {
                         ? new Piece.Missing(gap, "ledger-3 is silent")
                         : record(TRADES).read(stream, afterId);
         try (var history = new MarketHistory(folder)) {
-            step(new MarketFollower(history), record(TRADES), 2);
+            step(new MarketFollower(history, () -> Undone.NOTHING), record(TRADES), 2);
             List.copyOf(all.subList(TRADES - 10, TRADES)).forEach(this::bust);
-            var follower = new MarketFollower(history);
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
 
             step(follower, partial, 2);
             if (waits) {

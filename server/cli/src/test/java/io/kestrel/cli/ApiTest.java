@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.client.Trader;
 import io.kestrel.monitoring.Https;
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
 import io.kestrel.platform.real.Keys;
@@ -58,6 +59,57 @@ class ApiTest {
             assertThat(bust.findValuesAsText("maker")).containsExactly("false");
             test.ok("verify");
         }
+    }
+
+    @Test
+    void theMarketsHistoryForgetsTheTradesAndBustsThatARestoreUndid() throws Exception {
+        try (var test = new TestCluster(dir.resolve("cluster"));
+                Cluster cluster = test.up("--replicas 1 --oms-groups 2").open()) {
+            var api = new TestApi(test, cluster);
+            test.ok("deposit --account 1 --asset 0 --amount 10000 --id cash");
+            test.ok("deposit --account 2 --asset 1 --amount 10 --id stock");
+            String busted = tradeAt(cluster, 1, 50);
+            awaitPrices(api, "50");
+            test.ok("bust --trade " + busted);
+            String kept = tradeAt(cluster, 2, 100);
+            test.ok("backup --to " + dir.resolve("backup"));
+            tradeAt(cluster, 3, 777);
+            test.ok("bust --trade " + kept);
+            awaitPrices(api, "777");
+
+            test.ok("down");
+            test.ok("restore --accept-data-loss --from " + dir.resolve("backup"));
+            test.ok("up");
+            test.ok("resume");
+            try (Cluster restored = test.open()) {
+                tradeAt(restored, 3, 200);
+            }
+
+            awaitPrices(api, "100", "200");
+            assertThat(api.get("tickers?symbol=I1", 1).get().body()).contains("\"count\":2", "\"value\":\"300\"");
+        }
+    }
+
+    /** Returns the trade's ID. */
+    private static String tradeAt(Cluster cluster, int request, int price) throws Exception {
+        try (var buyer = OpenVenueTest.logOn(cluster, cluster.tradeKey(1), "");
+                var seller = OpenVenueTest.logOn(cluster, cluster.tradeKey(2), "")) {
+            String order = "{'type':'new','request':%d,'symbol':'I1','price':'%d','quantity':'1','side':"
+                    .formatted(request, price);
+            seller.send(order + "'sell'}").expect("{'type':'accepted'}");
+            buyer.send(order + "'buy'}").expect("{'type':'accepted'}");
+            seller.expect("{'type':'fill'}");
+            return buyer.expect("{'type':'fill'}").get("trade_id").asText();
+        }
+    }
+
+    private static void awaitPrices(TestApi api, String... prices) throws IOException {
+        Await.until(TestCluster.PATIENCE, () -> latestPrices(api).equals(List.of(prices)));
+        assertThat(latestPrices(api)).containsExactly(prices);
+    }
+
+    private static List<String> latestPrices(TestApi api) throws IOException {
+        return JSON.readTree(api.get("trades?symbol=I1", 1).join().body()).findValuesAsText("price");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.kestrel.oms.tables;
 
+import io.kestrel.oms.memory.RecordList;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
@@ -52,6 +54,8 @@ public final class OmsState {
     public final MarketSettings markets = new MarketSettings(sinceRules5, venue);
     public final Namesakes namesakes = new Namesakes(sinceRules5);
     public final SettingsTable settings = new SettingsTable(this);
+    public final RecordList<OmsReply.LostResults> lostResults =
+            new RecordList<>(sinceRules6, OmsReply.LostResults.class);
     public final RestoredAccounts restored = new RestoredAccounts(sinceRules6, accounts);
 
     /** How many groups the built-in bus has, for commands to compare their file with. Zero until a leader has said. */

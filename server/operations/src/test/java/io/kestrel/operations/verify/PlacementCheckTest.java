@@ -64,6 +64,7 @@ class PlacementCheckTest {
                 List.of(),
                 false,
                 0,
-                0);
+                0,
+                List.of());
     }
 }

@@ -101,6 +101,7 @@ class ListingsTest {
                 List.of(),
                 false,
                 definitions.size(),
-                retired.size());
+                retired.size(),
+                List.of());
     }
 }

@@ -1,0 +1,19 @@
+# After a lossy restore, the API's tickers counted the undone trades (doors-6)
+
+**Found by** a model that tested the clients and connectors.
+
+**How it showed.** A backup had one trade, at 100. Then came a trade at 777 and a bust of the first. After the restore the buyer had paid 100, but the ticker had only the trade at 777.
+
+**Cause.** The ledgers keep the lost rows, and the API added up all rows. Nothing in the record says where the backup ended, since the next opening counts the lost results as passed.
+
+**Fix (rules 6).** At a restore, each order-management group notes the ranges of results that it passes over. The API leaves out their trades, and asks the buyer's group whether each bust still stands. When the ranges change, it fills `markets.db` again.
+
+**Not chosen.** Putting the backup's end into the opening would change a published format. Readers would also have to work out which ranges still apply when an older backup is restored and then a newer one. A table in the state comes back with its backup, so it is always the right one.
+
+**What failed.** At first the API's own key could not ask about a bust, so all three calls failed. It may now, since it reads every bust in the ledgers anyway.
+
+**Cost.** After each lossy restore, trades, candles and tickers fail until the record has been read again.
+
+**Limit.** A group notes nothing unless it has rules 6 when it is restored. So undone trades still count if the backup is of 0.5.0, or is older than the taker's group.
+
+**Test.** `ApiTest.theMarketsHistoryForgetsTheTradesAndBustsThatARestoreUndid`.
