@@ -2,9 +2,19 @@
 
 Listed by a model that read the journal. `switchover` stopped the old ledgers first, so nothing that they release was trimmed until the new ones ran. At the peak, `requests` reached 80% of its budget in 15 minutes, and a full budget makes the venue cancel-only.
 
-**Cause.** The ledgers stopped early so that nothing could be trimmed between the keeper's end and the new ledger's start. But that needs them stopped only before the keeper stops.
+**Cause.** The new site's ledgers cannot copy from the old site's, so nothing may be trimmed that the keeper has not recorded. Stopping the old ledgers was the only means to that.
 
-**Open.** "Keep the old ledgers running while a switchover moves the groups" (dc96a12f) stopped them only just before the keeper. It was reverted, because a keeper that failed meanwhile
-[lost trades](bug-moves-2-switchover-loses-missed-trades.md), which is worse. Its test went with it.
+**Fix.** They still stop first. Once the file records the move they start again, and release nothing beyond what the keeper says it has recorded (`FarLedgerWatch`). If the keeper fails, the trim waits, as it did before.
+Such a ledger starts only while that keeper listens, so it never meets its own site's keeper on its database.
 
-**To try.** Stop the old ledgers only once the new site's ledger is proved to hold all that they have released.
+**A second hole,** found by the model that fixed this. If the keeper's host lost its ledger in the move, the command retired the only ledgers that had the record. It now waits for the keeper's ledger once more, and lets a keeper with no copy fetch one.
+The new ledger's cursor on the bus records that this is done. So `setup`, which registers that cursor, skips the wait; that is the way out if the old site's ledgers are gone as well.
+
+| Other option | Why not |
+| --- | --- |
+| "Keep the old ledgers running while a switchover moves the groups" (dc96a12f), with no limit | Reverted: a keeper that failed meanwhile [lost trades](bug-moves-2-switchover-loses-missed-trades.md) |
+| The new ledgers copy from the old | Whatever is trimmed just before the old ones stop is still lost, and later they would be silent peers for ever |
+| The keeper releases the trim | One database would count as enough |
+| Always limit the trim by the keeper | The standby's loss would fill the budgets |
+
+**Test.** `InterruptedMovesTest.theStreamsAreTrimmedInASwitchover*`.

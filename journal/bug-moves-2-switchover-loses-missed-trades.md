@@ -9,4 +9,4 @@ Found by a model that tested the standby site and the record of requests. The [f
 
 **Cause, from reading.** Since the fix of 1.19, the old ledgers let the streams be trimmed in a move. `Switchover.closeTheRecord` stops them before the keeper has copied what was trimmed, and `FarRecord.copyHistory` has no other source. Without a copy it skips the check.
 
-**Idea.** Also wait for the far ledger before stopping the old ones, and ask that ledger itself if the keeper has no copy.
+**Since then,** 1.19 has another fix, whose test also covers a keeper that has no copy.

@@ -1,7 +1,11 @@
-# moves-5: a stale statement with no warning in an interrupted switchover
+# moves-5 and desk-6: today's statement was stale with no warning
 
-Found by a model that tested the standby site and the record of requests. Open: no fix has been tried.
+Found by a model that tested the standby site: in a switchover whose keeper was down, `statement` lacked a trade and a deposit, exited with 0 and said nothing. A model that tested the operator's tools then saw the same whenever the bus or the ledgers were down.
 
-**To stage it.** Run `up --standby --replicas 1`, trade, and start `switchover --to standby`. Once `gateway-1` has stopped, kill the command and `keeper-standby`. Trade and deposit. `statement` lacks both, but exits with 0 and gives no warning.
+**Cause.** The command warned only of posted entries that it left out. It never asked order management where the streams end. The first guess, that it mistook the keeper's ledger for a stopped one, was too narrow.
 
-**Cause, from reading.** The file already names the new site, so `LedgerRecord.isStoppedHere` takes the keeper's ledger for a stopped one of this machine, while the old site's ledgers go on posting.
+**Fix.** For today, `RecordLag` first asks the replicas of order management where their trades and changes end. It gives the ledgers 5 s to post that much, and otherwise the command warns. If no replica answers, there is nothing to compare with.
+
+**Cost.** Today's statement takes 5 s longer while the ledgers are behind, and 2 s longer while a replica is silent.
+
+**Tests.** `UnpostedEntriesTest`, and `InterruptedMovesTest.theStreamsAreTrimmedInASwitchover*`.

@@ -67,9 +67,9 @@ public record ClusterConfig(
         boolean standsBy = sites.of(node).equals(sites.standby());
         if (standsBy == node.isKeeper()) {
             return this;
-        } else if ((node.isReplica() || node.isKeeper())
+        } else if ((node.isReplica() || node.isKeeper() || node.group().equals(NodeConfig.LEDGER))
                 && sites.lastMove().filter(move -> !move.promotion()).isPresent()) {
-            // Either may be needed until the switchover is finished. The keeper must find a group at whichever site.
+            // Each may be needed until the switchover is finished. The keeper must find a group at whichever site.
             List<Sites.Move> earlier = sites.moves().subList(0, sites.moves().size() - 1);
             return with(
                     Stream.concat(

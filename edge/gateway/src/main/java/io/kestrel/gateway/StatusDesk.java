@@ -1,5 +1,7 @@
 package io.kestrel.gateway;
 
+import io.kestrel.platform.Scope;
+import io.kestrel.config.NodeConfig;
 import io.kestrel.platform.Allowance;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
@@ -60,7 +62,9 @@ public final class StatusDesk implements Link.Listener {
     @Override
     public void onFrame(Link link, DirectBuffer frame) {
         NodeMessage request = NodeMessage.CODEC.decode(frame);
-        if (!Rights.BOOKS.include(link.identity().scope())
+        // In a switchover, the old site's ledgers ask the keeper how far it has come.
+        boolean isLeavingLedger = kind.equals(NodeConfig.KEEPER) && link.identity().scope() == Scope.LEDGER;
+        if (!(isLeavingLedger || Rights.BOOKS.include(link.identity().scope()))
                 || !(request instanceof NodeMessage.GetStatus
                         || request instanceof NodeMessage.GetCredentials
                         || request instanceof NodeMessage.GetRules)) {

@@ -1,5 +1,6 @@
 package io.kestrel.ledger;
 
+import java.util.function.ToLongFunction;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
@@ -41,6 +42,8 @@ public final class Ledger {
     /** Starts the note of a ledger that is doing its job, but has something to tell. */
     public static final String NOTICE = "notice: ";
 
+    public static final ToLongFunction<String> NO_LIMIT = stream -> Long.MAX_VALUE;
+
     private static final long RELEASE_NS = 200_000_000;
     private static final long MEND_NS = 50_000_000;
 
@@ -57,6 +60,7 @@ public final class Ledger {
     private final Map<Integer, Recording> recordings = new LinkedHashMap<>();
     private final Map<Integer, IdleShelf> formerShelves = new LinkedHashMap<>();
     private final ServerNames serverNames = new ServerNames();
+    private final ToLongFunction<String> releaseLimit;
     private ClusterConfig config;
     private String hazard = "";
     private String daybookTrouble = "";
@@ -70,6 +74,12 @@ public final class Ledger {
             Bus bus,
             Connections connections,
             Revocations revocations) {
+        this(platform, config, name, bus, connections, revocations, NO_LIMIT);
+    }
+
+    /** The same, but it lets no stream be trimmed beyond the ID that {@code releaseLimit} gives for it. */
+    public Ledger(Platform platform, ClusterConfig config, String name, Bus bus, Connections connections, Revocations revocations, ToLongFunction<String> releaseLimit) {
+        this.releaseLimit = releaseLimit;
         this.platform = platform;
         this.config = config;
         this.name = name;
@@ -252,7 +262,7 @@ public final class Ledger {
                         .flatMap(other -> peers.holdingsOf(other).requestsOf(omsGroup).stream())
                         .toList(),
                 Ledgers.copiesNeeded(config, stream),
-                config.members("oms-" + omsGroup));
+                config.members("oms-" + omsGroup), releaseLimit.applyAsLong(Streams.requests(omsGroup)));
     }
 
     void onDamage(String stream) {
@@ -345,7 +355,7 @@ public final class Ledger {
                         ledgers.stream().anyMatch(ledger -> ledger.name().equals(copy.storage()))
                                 || serverNames.counts(copy.storage(), readSinceNs, platform.nanoTime()))
                 .toList();
-        long safeId = TrimRelease.safeId(counted, needed);
+        long safeId = Math.min(TrimRelease.safeId(counted, needed), releaseLimit.applyAsLong(posting.stream));
         worker.call(
                 () -> {
                     String trouble = posting.release.step(System.nanoTime(), ownId, safeId);

@@ -47,7 +47,8 @@ final class Recording {
             List<RequestSource> former,
             List<Point> reached,
             int copiesNeeded,
-            List<Member> omsMembers) {
+            List<Member> omsMembers,
+            long releaseLimitId) {
         List<RequestSource> all() {
             return Stream.concat(sources.stream(), former.stream()).toList();
         }
@@ -204,7 +205,8 @@ final class Recording {
         List<Point> reached = Stream.concat(Stream.of(durable()), now.reached.stream())
                 .sorted(Comparator.reverseOrder())
                 .toList();
-        Point safe = reached.size() < now.copiesNeeded ? Point.START : reached.get(now.copiesNeeded - 1);
+        Point held = reached.size() < now.copiesNeeded ? Point.START : reached.get(now.copiesNeeded - 1);
+ Point safe = new Point(held.life(), Math.min(held.id(), now.releaseLimitId));
         samples.addLast(new Sample(nowNs, safe));
         while (nowNs - samples.getFirst().timeNs >= TrimRelease.GRACE_NS) {
             longSafe = samples.removeFirst().safe;

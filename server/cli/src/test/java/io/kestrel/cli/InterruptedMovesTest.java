@@ -1,5 +1,12 @@
 package io.kestrel.cli;
 
+import io.kestrel.operations.ClusterStatus;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.kestrel.operations.process.NodeProcess;
+import org.agrona.IoUtil;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.Cluster;
@@ -75,6 +82,45 @@ class InterruptedMovesTest {
                 load.finishAndCheck();
             }
             SitesTest.assertWholeRecord(local);
+        }
+    }
+
+    /** The keeper's host then fails, and may lose its ledger too. */
+    @ParameterizedTest
+    @ValueSource(strings = {"keeper-standby", "keeper-standby ledger-standby-1"})
+    void theStreamsAreTrimmedInASwitchoverButOnlyAsFarAsTheNewLedgerHasThem(String lostFolders) throws Exception {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            String move = "switchover --to standby";
+            int gatewayPort = local.process("gateway-1").node().address().port();
+            local.ok("stop gateway-1");
+            // The command takes this for a gateway that may be frozen, and so ends once the leaders have moved.
+            try (ServerSocket silent = new ServerSocket(gatewayPort, 50, InetAddress.getLoopbackAddress())) {
+                local.run(move).failedWith(1, "add --stopped gateway-1");
+                assertThat(silent.isBound()).isTrue();
+            }
+            local.ok(Tapes.load(dir, 200, 1));
+            local.ok("seal-requests");
+            for (String stream : List.of("trades-1", "requests-1")) {
+                local.awaitStatus(stream + " to be trimmed", status -> status.stream(stream).filter(now -> now.trimmedId() > 10).isPresent());
+            }
+
+            NodeProcess keeper = local.process("keeper-standby");
+            keeper.kill();
+            keeper.awaitExit();
+            long keptId = local.awaitStatus("a leader", status -> status.stream("trades-1").isPresent()).stream("trades-1").orElseThrow().lastId();
+            local.ok(Tapes.load(dir, 2_000, 1));
+            Run statement = local.run("statement --account 1");
+            assertThat(statement.exit()).isZero();
+            assertThat(statement.err()).contains("the day is not over");
+            ClusterStatus later = local.awaitStatus("a leader", status -> status.stream("trades-1").isPresent());
+            assertThat(later.stream("trades-1").orElseThrow().trimmedId()).isLessThanOrEqualTo(keptId);
+
+            for (String node : lostFolders.split(" ", -1)) {
+                IoUtil.delete(folderOf(local, node).toFile(), false);
+            }
+            local.ok(move);
+            SitesTest.assertWholeRecord(local);
+            local.run("start ledger-1").failedWith(2, "only in a switchover");
         }
     }
 

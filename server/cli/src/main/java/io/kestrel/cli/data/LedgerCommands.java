@@ -1,5 +1,6 @@
 package io.kestrel.cli.data;
 
+import io.kestrel.operations.venue.RecordLag;
 import io.kestrel.cli.common.ClusterCommand;
 import io.kestrel.cli.common.HostArgument;
 import io.kestrel.cli.common.Output;
@@ -58,6 +59,8 @@ public final class LedgerCommands {
             }
             try (LedgerRecord record = new LedgerRecord(cluster);
                     Output out = new Output()) {
+                // A finished day is proved complete, or refused.
+                String lag = day.equals(today) ? new RecordLag(cluster, record).await() : "";
                 String shortfall = new DailyStatement(day, zone, Instant.now(), line -> print(line, out))
                         .write(
                                 record,
@@ -66,8 +69,8 @@ public final class LedgerCommands {
                                 account == null ? DailyStatement.EVERY_ACCOUNT : account,
                                 new DayCloser(cluster, record));
                 head(out);
-                if (!shortfall.isEmpty()) {
-                    System.err.println("kestrel: the day is not over, and " + shortfall);
+                if (!shortfall.isEmpty() || !lag.isEmpty()) {
+                    System.err.println("kestrel: the day is not over, and " + (shortfall.isEmpty() ? lag : shortfall));
                 }
             }
         }

@@ -1,5 +1,8 @@
 package io.kestrel.cli.process;
 
+import io.kestrel.operations.site.FarLedgerWatch;
+import java.util.function.ToLongFunction;
+import io.kestrel.config.Sites;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Connections;
 import io.kestrel.client.RevokedKeys;
@@ -12,16 +15,21 @@ import java.io.IOException;
 final class LedgerProcess {
     private LedgerProcess() {}
 
-    static void run(NodeStart start) throws IOException {
+    /** {@code isLeaving} says that a switchover is taking the venue from this ledger's site. */
+    static void run(NodeStart start, boolean isLeaving) throws IOException {
         Cluster cluster = start.cluster();
         EventLoop loop = start.loop();
         try (Connections connections =
                         new Connections(start.key(), cluster.secrets().nodeTls(start.node()));
                 Bus bus = cluster.busOver(connections)) {
+            Sites sites = start.config().sites();
+            ToLongFunction<String> releaseLimit = isLeaving
+                    ? new FarLedgerWatch(connections.node(sites.keeperAt(sites.standby()).member()))::recordedId
+                    : Ledger.NO_LIMIT;
             RevokedKeys revoked = start.followRevocations();
             var revocations = new Ledger.Revocations(revoked::contains, revoked::isCurrent);
             Ledger ledger = loop.call(
-                    () -> new Ledger(loop, start.config(), start.node().name(), bus, connections, revocations));
+                    () -> new Ledger(loop, start.config(), start.node().name(), bus, connections, revocations, releaseLimit));
             start.watch().onGrowth(loop, grown -> ledger.onGrowth(grown, cluster.busOver(connections, grown)));
             start.probes().add(loop, ledger::measure);
             start.serve(revoked);

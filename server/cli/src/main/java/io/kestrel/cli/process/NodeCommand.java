@@ -1,5 +1,6 @@
 package io.kestrel.cli.process;
 
+import io.kestrel.operations.site.FarLedgerWatch;
 import io.kestrel.cli.common.ClusterCommand;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
@@ -33,12 +34,13 @@ public final class NodeCommand extends ClusterCommand {
     public void run(Cluster filed) throws IOException {
         NodeConfig node = filed.config().node(name);
         try (Cluster cluster = filed.runBy(node)) {
-            run(cluster, node);
+            FarLedgerWatch.requireMayStart(filed.config().sites(), node);
+            run(cluster, node, filed.config().sites().waiting().contains(node));
         }
     }
 
     @SuppressWarnings("try") // The claim is only held.
-    private void run(Cluster cluster, NodeConfig node) throws IOException {
+    private void run(Cluster cluster, NodeConfig node, boolean isLeaving) throws IOException {
         Ports.requireReachable(cluster.config(), node);
         if (onlyFlags) {
             Jvm.nodeFlags(cluster.config(), node).forEach(System.out::println);
@@ -62,7 +64,7 @@ public final class NodeCommand extends ClusterCommand {
             }
             switch (node.group()) {
                 case NodeConfig.GATEWAY -> GatewayProcess.run(start);
-                case NodeConfig.LEDGER -> LedgerProcess.run(start);
+                case NodeConfig.LEDGER -> LedgerProcess.run(start, isLeaving);
                 case NodeConfig.FEED -> FeedProcess.run(start);
                 case NodeConfig.KEEPER -> KeeperProcess.run(start);
                 case NodeConfig.API -> ApiProcess.run(start);

@@ -1,5 +1,6 @@
 package io.kestrel.operations.process;
 
+import io.kestrel.operations.site.FarLedgerWatch;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -213,6 +214,7 @@ public final class NodeProcess {
 
     private long launch(List<String> jvmFlags, Map<String, String> environment) throws IOException {
         Ports.requireReachable(config.runBy(node), node);
+        FarLedgerWatch.requireMayStart(config.sites(), node);
         if (node.isKeeper()) {
             new KeeperFolder(node).requireNeeded(config.sites());
         }

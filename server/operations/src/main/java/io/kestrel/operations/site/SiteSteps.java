@@ -36,7 +36,7 @@ public record SiteSteps(Cluster cluster) {
         Sites sites = cluster.config().sites();
         if (sites.hasStandby()
                 && sites.lastMove().isPresent()
-                && new KeeperFolder(sites.keeperAt(sites.serving())).hasCopy()) {
+                && new KeeperFolder(sites.keeperAt(sites.serving())).isInUse()) {
             throw new KestrelException("the " + sites.lastMove().get() + " is unfinished; run it again");
         }
     }

@@ -1,5 +1,7 @@
 package io.kestrel.operations.site;
 
+import io.kestrel.protocol.BusCall;
+import io.kestrel.operations.standby.Keeper;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -74,7 +76,7 @@ public final class Switchover {
         }
     }
 
-    /** Once the ledgers have stopped, nothing is trimmed that the standby's ledger lacks. */
+    /** Once the ledgers have stopped, nothing is trimmed that the standby's ledger lacks. They start again with a {@link FarLedgerWatch}. */
     private void closeTheRecord() throws IOException {
         new SiteSteps(cluster).requireMoveFinished();
         if (!Await.until(Duration.ofSeconds(10), () -> StandbyStatus.of(cluster).isCurrent())
@@ -90,45 +92,53 @@ public final class Switchover {
         // One that was started before the move would join with a folder that its next start sets aside.
         new SiteSteps(cluster).requireStoppedElsewhere(sites.waiting(), saidStopped);
         stop(Ledgers.all(cluster.config()));
+        awaitRecord(sites.keeperAt(sites.standby()), "Only the ledgers were stopped; start them, or run this again");
+    }
+
+    /** Waits until a keeper's ledger has all that has been written so far. */
+    private void awaitRecord(NodeConfig keeper, String advice) throws IOException {
         for (int group = 1; group <= cluster.config().groups("oms"); group++) {
             NodeStatus leader = requireNonNull(
                     new Maintenance(cluster, progress).leaderOf("oms-" + group).replica());
             for (String stream : List.of(Streams.trades(group), Streams.changes(group), Streams.requests(group))) {
                 long lastId = Positions.of(leader).output(stream).last().id();
-                if (!Await.until(PATIENCE, () -> recordedId(stream) >= lastId)) {
-                    throw new KestrelException("the standby's ledger does not reach ID " + lastId + " of " + stream
-                            + ". Only the ledgers were stopped; start them, or run this again");
+                if (!Await.until(PATIENCE, () -> recordedId(keeper, stream) >= lastId)) {
+                    throw new KestrelException(keeper.name() + "'s ledger does not reach ID " + lastId + " of " + stream + ". " + advice);
                 }
             }
         }
     }
 
-    private long recordedId(String stream) throws IOException {
-        NodeStatus keeper = StandbyStatus.of(cluster).keeper().replica();
-        return keeper == null ? -1 : Positions.of(keeper).received(stream).id();
+    private long recordedId(NodeConfig keeper, String stream) throws IOException {
+        NodeStatus said = new SiteSteps(cluster).ask(List.of(keeper)).get(0).replica();
+        return said == null ? -1 : Positions.of(said).received(stream).id();
     }
 
     /** The file already names the new site. */
     private void finish() throws IOException {
         KeeperFolder keeper = new KeeperFolder(sites.keeperAt(sites.serving()));
         List<NodeConfig> nodes = cluster.config().nodes();
-        if (keeper.hasCopy()) {
-            start(List.of(keeper.keeper()));
+        if (keeper.isInUse()) {
+            startTheRecordsKeepers(keeper);
         }
         start(nodes.stream().filter(node -> node.isReplica() || isGateway(node)).toList());
-        for (NodeConfig leaver : keeper.hasCopy() ? sites.waiting() : List.<NodeConfig>of()) {
-            if (leaver.isReplica() && cluster.isLocal(leaver)) {
-                cluster.process(leaver.name()).start();
-            }
+        if (keeper.hasCopy()) {
+            startHere(sites.waiting().stream().filter(NodeConfig::isReplica).toList());
         }
         moveGroups();
+        if (!newLedgerHoldsTheTrim()) {
+            // Its host may have lost its disk since the move began.
+            keeper.recall();
+            startTheRecordsKeepers(keeper);
+            awaitRecord(keeper.keeper(), "It may be copying from the ledgers of " + sites.standby() + ". See that they run, and run this again");
+        }
+        Setup.registerConsumers(cluster);
         stop(List.of(keeper.keeper()));
         // The lock keeps out a supervisor that would start the keeper again.
         try (FileDisk locked = FileDisk.lock(keeper.keeper().dataDir())) {
             keeper.deleteCopies();
             locked.syncFolder();
         }
-        Setup.registerConsumers(cluster);
         start(nodes);
         cluster.awaitWarm();
         stop(sites.waiting());
@@ -137,6 +147,26 @@ public final class Switchover {
         StandbyStatus.startKeeper(cluster);
         progress.accept(
                 sites.serving() + " serves, and " + StandbyStatus.of(cluster).summary());
+    }
+
+    /** Without the old site's ledgers nothing is trimmed, and a long move would fill the streams' budgets. */
+    private void startTheRecordsKeepers(KeeperFolder folder) throws IOException {
+        NodeProcess keeper = cluster.process(folder.keeper().name());
+        keeper.start();
+        Await.until(PATIENCE, () -> {
+            if (!keeper.isRunning()) {
+                throw keeper.exited();
+            }
+            return Ports.isListening(keeper.node());
+        });
+        startHere(sites.waiting().stream().filter(node -> node.group().equals(NodeConfig.LEDGER)).toList());
+    }
+
+    /** It is registered only once it is known to have the whole record. */
+    private boolean newLedgerHoldsTheTrim() {
+        String cursor = Ledgers.cursorOf(Keeper.ledgerAmong(cluster.config().nodes()).name());
+        return cluster.bus().call(new BusCall.Describe(Streams.trades(1)), PATIENCE).consumers().stream()
+                .anyMatch(consumer -> consumer.consumer().equals(cursor));
     }
 
     /**
@@ -187,12 +217,16 @@ public final class Switchover {
         }
     }
 
-    private void start(List<NodeConfig> nodes) throws IOException {
+    private void startHere(List<NodeConfig> nodes) throws IOException {
         for (NodeConfig node : nodes) {
             if (cluster.isLocal(node)) {
                 cluster.process(node.name()).start();
             }
         }
+    }
+
+    private void start(List<NodeConfig> nodes) throws IOException {
+        startHere(nodes);
         new SiteSteps(cluster)
                 .requireRunningElsewhere(
                         nodes, "Copy the cluster's file to every host of both sites, start those nodes");

@@ -1,5 +1,6 @@
 package io.kestrel.operations.standby;
 
+import io.kestrel.platform.real.disk.PrivateFiles;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Sites;
 import io.kestrel.operations.DurableFiles;
@@ -16,22 +17,34 @@ import org.agrona.IoUtil;
 public record KeeperFolder(NodeConfig keeper) {
     private static final String PREFIX = "copy-";
     private static final String PROMOTABLE = "promotable";
+    private static final String RECALLED = "recalled";
 
-    /** At the site that serves, this means that the move there is unfinished. */
     public boolean hasCopy() throws IOException {
         return promotable().isPresent();
+    }
+
+    /** At the site that serves, this means that the move there is unfinished. */
+    public boolean isInUse() throws IOException {
+        return hasCopy() || Files.exists(keeper.dataDir().resolve(RECALLED));
+    }
+
+    /** Lets a keeper that has lost its copy in a switchover fetch another. */
+    public void recall() throws IOException {
+        PrivateFiles.folder(keeper.dataDir());
+        DurableFiles.write(keeper.dataDir().resolve(RECALLED), "");
     }
 
     /** {@code sites} are those of the cluster's file. */
     public void requireNeeded(Sites sites) throws IOException {
         boolean promoted = sites.lastMove().filter(Sites.Move::promotion).isPresent();
-        if (sites.of(keeper).equals(sites.serving()) && (promoted || !hasCopy())) {
+        if (sites.of(keeper).equals(sites.serving()) && (promoted || !isInUse())) {
             throw new IllegalArgumentException(keeper.name() + " is at the site " + sites.serving()
                     + ", which serves. It has no copy left to keep");
         }
     }
 
     public void deleteCopies() throws IOException {
+        Files.deleteIfExists(keeper.dataDir().resolve(RECALLED));
         deleteAllBut(List.of());
     }
 
