@@ -1,12 +1,12 @@
 package io.kestrel.gateway;
 
-import io.kestrel.platform.Scope;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.platform.Allowance;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
 import io.kestrel.platform.Unread;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
@@ -63,7 +63,8 @@ public final class StatusDesk implements Link.Listener {
     public void onFrame(Link link, DirectBuffer frame) {
         NodeMessage request = NodeMessage.CODEC.decode(frame);
         // In a switchover, the old site's ledgers ask the keeper how far it has come.
-        boolean isLeavingLedger = kind.equals(NodeConfig.KEEPER) && link.identity().scope() == Scope.LEDGER;
+        boolean isLeavingLedger =
+                kind.equals(NodeConfig.KEEPER) && link.identity().scope() == Scope.LEDGER;
         if (!(isLeavingLedger || Rights.BOOKS.include(link.identity().scope()))
                 || !(request instanceof NodeMessage.GetStatus
                         || request instanceof NodeMessage.GetCredentials

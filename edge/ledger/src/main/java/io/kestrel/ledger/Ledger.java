@@ -1,6 +1,5 @@
 package io.kestrel.ledger;
 
-import java.util.function.ToLongFunction;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
@@ -35,6 +34,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The ledger process: posts the record's streams, keeps its copy whole, and lets the bus trim what is safe. */
@@ -78,7 +78,14 @@ public final class Ledger {
     }
 
     /** The same, but it lets no stream be trimmed beyond the ID that {@code releaseLimit} gives for it. */
-    public Ledger(Platform platform, ClusterConfig config, String name, Bus bus, Connections connections, Revocations revocations, ToLongFunction<String> releaseLimit) {
+    public Ledger(
+            Platform platform,
+            ClusterConfig config,
+            String name,
+            Bus bus,
+            Connections connections,
+            Revocations revocations,
+            ToLongFunction<String> releaseLimit) {
         this.releaseLimit = releaseLimit;
         this.platform = platform;
         this.config = config;
@@ -262,7 +269,8 @@ public final class Ledger {
                         .flatMap(other -> peers.holdingsOf(other).requestsOf(omsGroup).stream())
                         .toList(),
                 Ledgers.copiesNeeded(config, stream),
-                config.members("oms-" + omsGroup), releaseLimit.applyAsLong(Streams.requests(omsGroup)));
+                config.members("oms-" + omsGroup),
+                releaseLimit.applyAsLong(Streams.requests(omsGroup)));
     }
 
     void onDamage(String stream) {

@@ -1,23 +1,23 @@
 package io.kestrel.cli;
 
-import io.kestrel.operations.ClusterStatus;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.kestrel.operations.process.NodeProcess;
-import org.agrona.IoUtil;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.ClusterStatus;
+import io.kestrel.operations.process.NodeProcess;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kills a move's command as soon as each of its steps shows, and runs it again, with three replicas in each group. */
 class InterruptedMovesTest {
@@ -93,7 +93,8 @@ class InterruptedMovesTest {
             String move = "switchover --to standby";
             int gatewayPort = local.process("gateway-1").node().address().port();
             local.ok("stop gateway-1");
-            // The command takes this for a gateway that may be frozen, and so ends once the leaders have moved.
+            Files.delete(local.process("gateway-1").log());
+            // The command takes this for a gateway of another folder, which may be frozen, and so ends once the leaders have moved.
             try (ServerSocket silent = new ServerSocket(gatewayPort, 50, InetAddress.getLoopbackAddress())) {
                 local.run(move).failedWith(1, "add --stopped gateway-1");
                 assertThat(silent.isBound()).isTrue();
@@ -101,18 +102,27 @@ class InterruptedMovesTest {
             local.ok(Tapes.load(dir, 200, 1));
             local.ok("seal-requests");
             for (String stream : List.of("trades-1", "requests-1")) {
-                local.awaitStatus(stream + " to be trimmed", status -> status.stream(stream).filter(now -> now.trimmedId() > 10).isPresent());
+                local.awaitStatus(
+                        stream + " to be trimmed",
+                        status -> status.stream(stream)
+                                .filter(now -> now.trimmedId() > 10)
+                                .isPresent());
             }
 
             NodeProcess keeper = local.process("keeper-standby");
             keeper.kill();
             keeper.awaitExit();
-            long keptId = local.awaitStatus("a leader", status -> status.stream("trades-1").isPresent()).stream("trades-1").orElseThrow().lastId();
+            long keptId = local
+                    .awaitStatus("a leader", status -> status.stream("trades-1").isPresent())
+                    .stream("trades-1")
+                    .orElseThrow()
+                    .lastId();
             local.ok(Tapes.load(dir, 2_000, 1));
             Run statement = local.run("statement --account 1");
             assertThat(statement.exit()).isZero();
             assertThat(statement.err()).contains("the day is not over");
-            ClusterStatus later = local.awaitStatus("a leader", status -> status.stream("trades-1").isPresent());
+            ClusterStatus later = local.awaitStatus(
+                    "a leader", status -> status.stream("trades-1").isPresent());
             assertThat(later.stream("trades-1").orElseThrow().trimmedId()).isLessThanOrEqualTo(keptId);
 
             for (String node : lostFolders.split(" ", -1)) {

@@ -115,7 +115,7 @@ class KeeperFaultsTest {
         }
     }
 
-    private static long number(NodeConfig ledger, String sql) throws IOException {
+    static long number(NodeConfig ledger, String sql) throws IOException {
         try (Connection database = DriverManager.getConnection(
                         "jdbc:sqlite:" + ledger.dataDir().resolve("ledger.db"));
                 Statement statement = database.createStatement();

@@ -1,6 +1,5 @@
 package io.kestrel.cli.data;
 
-import io.kestrel.operations.venue.RecordLag;
 import io.kestrel.cli.common.ClusterCommand;
 import io.kestrel.cli.common.HostArgument;
 import io.kestrel.cli.common.Output;
@@ -13,6 +12,7 @@ import io.kestrel.operations.csv.Csv;
 import io.kestrel.operations.growth.NewLedgers;
 import io.kestrel.operations.process.NodeProcess;
 import io.kestrel.operations.venue.DayCloser;
+import io.kestrel.operations.venue.RecordLag;
 import io.kestrel.protocol.Asset;
 import java.io.IOException;
 import java.math.BigInteger;

@@ -1,15 +1,15 @@
 package io.kestrel.cli.process;
 
-import io.kestrel.operations.site.FarLedgerWatch;
-import java.util.function.ToLongFunction;
-import io.kestrel.config.Sites;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Connections;
 import io.kestrel.client.RevokedKeys;
+import io.kestrel.config.Sites;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.site.FarLedgerWatch;
 import io.kestrel.platform.real.EventLoop;
 import java.io.IOException;
+import java.util.function.ToLongFunction;
 
 /** Runs a ledger, which reads the bus as any consumer does. */
 final class LedgerProcess {
@@ -24,12 +24,13 @@ final class LedgerProcess {
                 Bus bus = cluster.busOver(connections)) {
             Sites sites = start.config().sites();
             ToLongFunction<String> releaseLimit = isLeaving
-                    ? new FarLedgerWatch(connections.node(sites.keeperAt(sites.standby()).member()))::recordedId
+                    ? new FarLedgerWatch(
+                            connections.node(sites.keeperAt(sites.standby()).member()))::recordedId
                     : Ledger.NO_LIMIT;
             RevokedKeys revoked = start.followRevocations();
             var revocations = new Ledger.Revocations(revoked::contains, revoked::isCurrent);
-            Ledger ledger = loop.call(
-                    () -> new Ledger(loop, start.config(), start.node().name(), bus, connections, revocations, releaseLimit));
+            Ledger ledger = loop.call(() ->
+                    new Ledger(loop, start.config(), start.node().name(), bus, connections, revocations, releaseLimit));
             start.watch().onGrowth(loop, grown -> ledger.onGrowth(grown, cluster.busOver(connections, grown)));
             start.probes().add(loop, ledger::measure);
             start.serve(revoked);

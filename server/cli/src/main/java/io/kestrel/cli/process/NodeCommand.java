@@ -1,6 +1,5 @@
 package io.kestrel.cli.process;
 
-import io.kestrel.operations.site.FarLedgerWatch;
 import io.kestrel.cli.common.ClusterCommand;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
@@ -8,6 +7,7 @@ import io.kestrel.operations.process.Jvm;
 import io.kestrel.operations.process.Ports;
 import io.kestrel.operations.recovery.GenerationRecord;
 import io.kestrel.operations.recovery.SiteFolders;
+import io.kestrel.operations.site.FarLedgerWatch;
 import io.kestrel.operations.site.SiteSteps;
 import io.kestrel.platform.Collector;
 import io.kestrel.platform.real.cores.Urgency;

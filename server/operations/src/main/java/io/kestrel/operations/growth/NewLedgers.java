@@ -50,7 +50,7 @@ public final class NewLedgers {
                             : "the cluster has " + Ledgers.all(config).size()
                                     + " ledgers and needs no more; to add some anyway, give --hosts");
         }
-        List<String> names = config.nodes().stream().map(NodeConfig::name).toList();
+        List<String> names = config.everyNode().stream().map(NodeConfig::name).toList();
         int port = firstPort == 0 ? Ports.firstFree(Growth.nextPort(config), 2 * count) : firstPort;
         List<NodeConfig> ledgers = new ArrayList<>();
         for (int number = 1; ledgers.size() < count; number++) {

@@ -37,8 +37,8 @@ public final class NewServices {
                 .orElse(config.nodes().get(0));
         String name = Stream.iterate(1, number -> number + 1)
                 .map(number -> group + "-" + number)
-                .filter(next ->
-                        config.nodes().stream().noneMatch(node -> node.name().equals(next)))
+                .filter(next -> config.everyNode().stream()
+                        .noneMatch(node -> node.name().equals(next)))
                 .findFirst()
                 .orElseThrow();
         int port = firstPort == 0 ? Ports.firstFree(Growth.nextPort(config), PORTS) : firstPort;

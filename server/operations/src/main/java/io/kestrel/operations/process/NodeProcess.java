@@ -1,12 +1,12 @@
 package io.kestrel.operations.process;
 
-import io.kestrel.operations.site.FarLedgerWatch;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
+import io.kestrel.operations.site.FarLedgerWatch;
 import io.kestrel.operations.standby.KeeperFolder;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.real.disk.PrivateFiles;

@@ -12,7 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** One stream's messages, saved for an operator. */
-final class CsvFile implements Closeable {
+public final class CsvFile implements Closeable {
     private final Path file;
     private final StreamCsv csv;
     private final BufferedWriter out;
@@ -29,7 +29,7 @@ final class CsvFile implements Closeable {
     }
 
     /** For messages that may since have been trimmed from where an earlier run found them. */
-    static CsvFile besideEarlierOnes(Path folder, String stream) throws IOException {
+    public static CsvFile besideEarlierOnes(Path folder, String stream) throws IOException {
         String name = stream;
         for (int run = 2; Files.exists(folder.resolve(name + ".csv")); run++) {
             name = stream + "." + run;
@@ -37,7 +37,7 @@ final class CsvFile implements Closeable {
         return new CsvFile(folder, stream, name);
     }
 
-    void add(Block block) {
+    public void add(Block block) {
         try {
             out.append(csv.rows(block.after().id(), block.messages(), block.count()));
         } catch (IOException e) {

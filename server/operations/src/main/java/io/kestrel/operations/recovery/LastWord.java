@@ -32,7 +32,7 @@ final class LastWord {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     /** Where a group's streams end, which keys it refuses, which brokers' claims its history has, and which of its answers since the backup are in none of them. */
-    record Heard(Positions positions, List<Identity> revoked, List<Identity> claims, List<String> refusals) {}
+    record Heard(Positions positions, List<Identity> revoked, List<Identity> claims, LostRefusals.Found refusals) {}
 
     private final Cluster cluster;
     private final Backup backup;
@@ -117,7 +117,7 @@ final class LastWord {
                         Positions.of(node.status(PATIENCE)),
                         revoked,
                         inFull ? claims(oms) : List.of(),
-                        inFull ? refusals(group, oms, node) : List.of()));
+                        inFull ? refusals(group, oms, node) : LostRefusals.Found.NOTHING));
             }
         } catch (KestrelException ignored) {
             // It has stopped or lost the lead.
@@ -133,15 +133,19 @@ final class LastWord {
     }
 
     /** A failure here must not cost the revocations that were heard. */
-    private List<String> refusals(String group, OmsClient oms, NodeClient leader) throws IOException {
+    private LostRefusals.Found refusals(String group, OmsClient oms, NodeClient leader) throws IOException {
         if (cluster.config().generation() != backup.manifest().generation()
                 || !backup.manifest().groups().contains(group)) {
-            return List.of();
+            return LostRefusals.Found.NOTHING;
         }
         try {
-            return new LostRefusals(backup, group).lines(oms, leader);
+            return new LostRefusals(backup, group).find(oms, leader);
         } catch (KestrelException e) {
-            return List.of(group + ": any refusals since the backup, as they could not be read: " + e.getMessage());
+            return new LostRefusals.Found(
+                    List.of(group
+                            + ": any refusals and unpublished changes since the backup, as they could not be read: "
+                            + e.getMessage()),
+                    List.of());
         }
     }
 

@@ -4,11 +4,13 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,9 @@ final class Loss {
     private final List<String> lines = new ArrayList<>();
     private final Set<Identity> revoked = new LinkedHashSet<>();
     private final Set<Identity> claims = new LinkedHashSet<>();
+
+    /** By changes stream, the entries of its group's history that the bus or a ledger has shown. */
+    private final Map<String, Set<Long>> published = new HashMap<>();
 
     Loss(Cluster cluster, Backup backup, Remains remains) {
         this.cluster = cluster;
@@ -106,7 +111,8 @@ final class Loss {
                     + " that are not named here. Nothing proves that there are none, because " + doubt);
             return;
         }
-        lines.addAll(now.refusals());
+        lines.addAll(now.refusals().lines());
+        addUnpublished(group, now.refusals().history());
         Positions then = backup.positionsOf(group);
         for (String stream : wiring.outputsOf(group)) {
             Position own = now.positions().output(stream).last();
@@ -134,8 +140,23 @@ final class Loss {
     private void addChanges(String stream, long afterId, long lastId) throws IOException {
         LostChanges changes = new LostChanges(remains, stream, afterId, lastId);
         lines.addAll(changes.lines());
+        published.put(stream, changes.numbers());
         revoked.addAll(changes.revoked());
         claims.addAll(changes.claims());
+    }
+
+    /** Refusals are never published, and other entries were not while the bus was away. */
+    private void addUnpublished(String group, List<OmsReply.AuditEntry> history) {
+        Set<Long> shown = published.getOrDefault(Streams.changes(Streams.source(group)), Set.of());
+        for (boolean refused : new boolean[] {false, true}) {
+            history.stream()
+                    .filter(entry -> refused
+                            ? !entry.error().isEmpty()
+                            : entry.error().isEmpty() && !shown.contains(entry.number()))
+                    .limit(LostChanges.MOST_NAMED)
+                    .forEach(entry -> add(group + ": entry " + entry.number() + (refused ? ", which was refused" : "")
+                            + LostChanges.describe(entry.timeMs(), entry.by().subject(), entry.action())));
+        }
     }
 
     /** Why a group's streams may not show all that it has done since the backup; empty if they do. */

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Reader;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,7 @@ final class LostChanges {
     private final List<String> lines = new ArrayList<>();
     private final Set<Identity> revoked = new LinkedHashSet<>();
     private final Set<Identity> claims = new LinkedHashSet<>();
+    private final Set<Long> numbers = new HashSet<>();
     private long unnamed;
 
     LostChanges(Remains remains, String stream, long afterId, long lastId) throws IOException {
@@ -42,6 +44,11 @@ final class LostChanges {
         return lines;
     }
 
+    /** Of its changes in the group's history. */
+    Set<Long> numbers() {
+        return numbers;
+    }
+
     Set<Identity> revoked() {
         return revoked;
     }
@@ -55,6 +62,7 @@ final class LostChanges {
         if (change.event() instanceof Change.Revoked revocation) {
             revoked.add(revocation.key());
         } else if (change.event() instanceof Change.Operated operated && change.number() != 0) {
+            numbers.add(change.number());
             Optional<Identity> claim = BrokerClaim.keyIn(operated.action());
             claim.ifPresent(claims::add);
             if (lines.size() < MOST_NAMED

@@ -25,26 +25,22 @@ import java.util.function.Function;
 record LostRefusals(Backup backup, String group) {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    /** The group must be in the backup's generation, and at the end of its log. */
-    List<String> lines(OmsClient oms, NodeClient leader) throws IOException {
-        List<String> lines = new ArrayList<>();
-        addHistory(oms, lines);
-        addRequests(leader, lines);
-        return lines;
+    /** @param history all of the group's since the backup. Only some of it may have been published */
+    record Found(List<String> lines, List<OmsReply.AuditEntry> history) {
+        static final Found NOTHING = new Found(List.of(), List.of());
     }
 
-    private void addHistory(OmsClient oms, List<String> lines) throws IOException {
+    /** The group must be in the backup's generation, and at the end of its log. */
+    Found find(OmsClient oms, NodeClient leader) throws IOException {
+        List<String> lines = new ArrayList<>();
         long savedNumber = savedNumber();
         List<OmsReply.AuditEntry> later =
                 entriesAfter(savedNumber, query -> oms.query(query, OmsReply.AuditTrail.class));
         if (!later.isEmpty()) {
             lines.add(group + ": entries " + (savedNumber + 1) + " to " + lastNumber(later) + " of its history");
         }
-        later.stream()
-                .filter(entry -> !entry.error().isEmpty())
-                .limit(LostChanges.MOST_NAMED)
-                .forEach(entry -> lines.add(group + ": entry " + entry.number() + ", which was refused"
-                        + LostChanges.describe(entry.timeMs(), entry.by().subject(), entry.action())));
+        addRequests(leader, lines);
+        return new Found(lines, later);
     }
 
     private void addRequests(NodeClient leader, List<String> lines) throws IOException {

@@ -1,11 +1,11 @@
 package io.kestrel.operations.site;
 
-import io.kestrel.operations.process.Ports;
-import io.kestrel.config.NodeConfig;
-import io.kestrel.config.Sites;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.config.Sites;
 import io.kestrel.operations.Threads;
+import io.kestrel.operations.process.Ports;
 import io.kestrel.stream.Positions;
 import java.time.Duration;
 
@@ -28,9 +28,12 @@ public final class FarLedgerWatch {
 
     /** Once a switchover has ended the new site's keeper, the old site's may be writing to a ledger's database. */
     public static void requireMayStart(Sites sites, NodeConfig node) {
-        if (node.group().equals(NodeConfig.LEDGER) && sites.waiting().contains(node) && !Ports.isListening(sites.keeperAt(sites.serving()))) {
+        if (node.group().equals(NodeConfig.LEDGER)
+                && sites.waiting().contains(node)
+                && !Ports.isListening(sites.keeperAt(sites.serving()))) {
             throw new IllegalArgumentException(node.name() + " is at the site " + sites.standby()
-                    + ", which is the standby. A ledger runs there only in a switchover, beside " + sites.keeperAt(sites.serving()).name());
+                    + ", which is the standby. A ledger runs there only in a switchover, beside "
+                    + sites.keeperAt(sites.serving()).name());
         }
     }
 

@@ -1,7 +1,5 @@
 package io.kestrel.operations.site;
 
-import io.kestrel.protocol.BusCall;
-import io.kestrel.operations.standby.Keeper;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -17,8 +15,10 @@ import io.kestrel.operations.Maintenance;
 import io.kestrel.operations.process.NodeProcess;
 import io.kestrel.operations.process.Ports;
 import io.kestrel.operations.setup.Setup;
+import io.kestrel.operations.standby.Keeper;
 import io.kestrel.operations.standby.KeeperFolder;
 import io.kestrel.platform.real.disk.FileDisk;
+import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
@@ -103,7 +103,8 @@ public final class Switchover {
             for (String stream : List.of(Streams.trades(group), Streams.changes(group), Streams.requests(group))) {
                 long lastId = Positions.of(leader).output(stream).last().id();
                 if (!Await.until(PATIENCE, () -> recordedId(keeper, stream) >= lastId)) {
-                    throw new KestrelException(keeper.name() + "'s ledger does not reach ID " + lastId + " of " + stream + ". " + advice);
+                    throw new KestrelException(
+                            keeper.name() + "'s ledger does not reach ID " + lastId + " of " + stream + ". " + advice);
                 }
             }
         }
@@ -130,7 +131,10 @@ public final class Switchover {
             // Its host may have lost its disk since the move began.
             keeper.recall();
             startTheRecordsKeepers(keeper);
-            awaitRecord(keeper.keeper(), "It may be copying from the ledgers of " + sites.standby() + ". See that they run, and run this again");
+            awaitRecord(
+                    keeper.keeper(),
+                    "It may be copying from the ledgers of " + sites.standby()
+                            + ". See that they run, and run this again");
         }
         Setup.registerConsumers(cluster);
         stop(List.of(keeper.keeper()));
@@ -159,12 +163,15 @@ public final class Switchover {
             }
             return Ports.isListening(keeper.node());
         });
-        startHere(sites.waiting().stream().filter(node -> node.group().equals(NodeConfig.LEDGER)).toList());
+        startHere(sites.waiting().stream()
+                .filter(node -> node.group().equals(NodeConfig.LEDGER))
+                .toList());
     }
 
     /** It is registered only once it is known to have the whole record. */
     private boolean newLedgerHoldsTheTrim() {
-        String cursor = Ledgers.cursorOf(Keeper.ledgerAmong(cluster.config().nodes()).name());
+        String cursor =
+                Ledgers.cursorOf(Keeper.ledgerAmong(cluster.config().nodes()).name());
         return cluster.bus().call(new BusCall.Describe(Streams.trades(1)), PATIENCE).consumers().stream()
                 .anyMatch(consumer -> consumer.consumer().equals(cursor));
     }

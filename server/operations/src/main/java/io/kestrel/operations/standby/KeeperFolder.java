@@ -1,9 +1,9 @@
 package io.kestrel.operations.standby;
 
-import io.kestrel.platform.real.disk.PrivateFiles;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Sites;
 import io.kestrel.operations.DurableFiles;
+import io.kestrel.platform.real.disk.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

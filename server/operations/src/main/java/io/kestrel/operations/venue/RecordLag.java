@@ -1,6 +1,7 @@
 package io.kestrel.operations.venue;
 
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
@@ -9,7 +10,6 @@ import io.kestrel.operations.site.SiteSteps;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
-import io.kestrel.ledger.database.Ledgers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -22,11 +22,14 @@ public record RecordLag(Cluster cluster, RecordSource record) {
     public String await() throws IOException {
         ClusterConfig config = cluster.config();
         // The other site's hosts may be gone, and silent, after a promotion.
-        boolean mayBeMoving = config.sites().lastMove().filter(move -> !move.promotion()).isPresent();
+        boolean mayBeMoving =
+                config.sites().lastMove().filter(move -> !move.promotion()).isPresent();
         List<NodeState> replicas = new SiteSteps(cluster)
-                .ask((mayBeMoving ? config.everyNode() : config.nodes()).stream()
-                        .filter(node -> node.isReplica() && Streams.kind(node.group()).equals("oms"))
-                        .toList());
+                .ask((mayBeMoving ? config.everyNode() : config.nodes())
+                        .stream()
+                                .filter(node -> node.isReplica()
+                                        && Streams.kind(node.group()).equals("oms"))
+                                .toList());
         for (NodeState replica : replicas) {
             NodeStatus said = replica.replica();
             for (NodeStatus.Output stream : said == null ? List.<NodeStatus.Output>of() : said.outputs()) {
@@ -35,7 +38,8 @@ public record RecordLag(Cluster cluster, RecordSource record) {
                 if (Ledgers.isRecorded(stream.name())
                         && !Generations.isStart(lastId)
                         && !Await.until(PATIENCE, () -> record.lastId(stream.name()) >= lastId)) {
-                    return "the ledgers lack the latest entries of " + replica.group() + ", so see whether they and the bus are up";
+                    return "the ledgers lack the latest entries of " + replica.group()
+                            + ", so see whether they and the bus are up";
                 }
             }
         }

@@ -1,0 +1,70 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Await;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A withdrawal is confirmed while the bus is away, so only order management and the standby site have it. */
+class UnpostedEntriesTest {
+    @TempDir
+    private Path dir;
+
+    @Test
+    void aStatementWarnsOfItARestoreNamesItAndNoSwitchoverBringsItBack() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            String backup = dir.resolve("backup").toString();
+            // There it is about noon, so the day does not end meanwhile.
+            String statement = "statement --account 1 --zone="
+                    + ZoneOffset.ofHours(12 - LocalTime.now(ZoneOffset.UTC).getHour());
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
+            local.ok("backup --hold-ms 1000 --to " + backup);
+            local.ok("withdraw --account 1 --asset 0 --amount 5 --id posted");
+            local.ok("verify");
+            local.ok("stop bus-1-a");
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> local.run("withdraw --account 1 --asset 0 --amount 7 --id payout")
+                                            .exit()
+                                    == 0))
+                    .isTrue();
+            NodeConfig farLedger = local.process("ledger-standby-1").node();
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> KeeperFaultsTest.number(
+                                            farLedger, "SELECT COUNT(*) FROM changes WHERE name = 'payout'")
+                                    > 0))
+                    .isTrue();
+
+            assertThat(local.run(statement).err()).contains("the ledgers lack the latest entries of oms-1");
+
+            local.ok("down");
+            assertThat(String.join("\n", local.ok("restore --bus-lost --accept-data-loss --from " + backup)))
+                    .containsOnlyOnce("transfer posted")
+                    .containsOnlyOnce("transfer payout");
+            local.ok("up");
+            local.ok("repair-bus --consumers-from " + backup);
+            SitesTest.awaitStandby(local, local.process("keeper-standby"));
+            local.ok("switchover --to standby");
+
+            assertThat(local.ok(statement))
+                    .anyMatch(line -> line.contains("posted"))
+                    .noneMatch(line -> line.contains("payout"));
+            assertThat(Files.readString(
+                            local.process("keeper-standby").node().dataDir().resolve("given-up/changes-1.csv")))
+                    .contains("payout");
+            local.ok("verify");
+
+            // The other site has the first names.
+            local.ok("add-ledger --hosts 127.0.0.1");
+            local.ok("add-feed");
+        }
+    }
+}
