@@ -65,6 +65,9 @@ class UpgradeGateTest {
                 local.ok("start " + node);
             }
             awaitWaitingFor(local, "gateway-2, ledger-1, feed-1", 5);
+            for (String kind : List.of("oms", "matching", "bus")) {
+                local.run("add-group " + kind).failedWith(1, "Upgrade every node first");
+            }
 
             local.ok("stop gateway-2");
             local.ok("start gateway-2");

@@ -1,5 +1,6 @@
 package io.kestrel.operations.growth;
 
+import io.kestrel.platform.Release;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -60,13 +61,13 @@ public final class Growth {
         }
         new LoggedGroups(cluster).requireRunningAndInFile();
         requireLastFinished(cluster, kind);
+        // A group starts new rules only once all its readers know them, so any one shows that of the gateways and ledgers.
+        Upgraded.require(
+                cluster,
+                kind.equals("oms") ? config.replicatedGroups().stream().filter(group -> group.startsWith("matching-")).toList() : List.of("oms-1"),
+                Release.RULES,
+                "a new group starts the newest rules at once");
         if (kind.equals("oms")) {
-            Upgraded.require(
-                    cluster,
-                    config.replicatedGroups().stream()
-                            .filter(group -> group.startsWith("matching-"))
-                            .toList(),
-                    "a new group may send it orders that 0.4.0 cannot read");
             new SmallerShares(cluster).requireRoom();
         }
         String group = kind + "-" + (config.groups(kind) + 1);

@@ -10,16 +10,21 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Refuses what is not safe in the middle of an upgrade from 0.4.0. */
+/** Refuses what is not safe in the middle of an upgrade. */
 public final class Upgraded {
-    private static final int RULES = 5;
+    private static final int AFTER_040 = 5;
     private static final Duration CALL = Duration.ofSeconds(10);
 
     private Upgraded() {}
 
+    /** For what is unsafe only beside 0.4.0. */
     public static void require(Cluster cluster, Collection<String> groups, String reason) throws IOException {
+        require(cluster, groups, AFTER_040, reason);
+    }
+
+    static void require(Cluster cluster, Collection<String> groups, int rules, String reason) throws IOException {
         for (String group : groups) {
-            if (rulesOf(cluster, group) < RULES) {
+            if (rulesOf(cluster, group) < rules) {
                 throw new KestrelException(
                         group + " has not started this release's rules. Upgrade every node first, since " + reason);
             }

@@ -50,7 +50,20 @@ final class GroupMove {
 
     private void add(List<Member> members) throws IOException {
         for (Member member : members) {
+            if (!Await.until(PATIENCE, () -> addOne(member))) {
+                throw new KestrelException(member.name() + " has not joined " + group + refusal + "; run this again");
+            }
+        }
+    }
+
+    /** A refusal passes, since hosts on which a whole site is starting can be slow to elect or to answer. */
+    private boolean addOne(Member member) throws IOException {
+        try {
             changes.add(group, member);
+            return true;
+        } catch (KestrelException e) {
+            refusal = "; " + e.getMessage();
+            return false;
         }
     }
 
