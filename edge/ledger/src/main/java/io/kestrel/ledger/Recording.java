@@ -206,7 +206,7 @@ final class Recording {
                 .sorted(Comparator.reverseOrder())
                 .toList();
         Point held = reached.size() < now.copiesNeeded ? Point.START : reached.get(now.copiesNeeded - 1);
- Point safe = new Point(held.life(), Math.min(held.id(), now.releaseLimitId));
+        Point safe = new Point(held.life(), Math.min(held.id(), now.releaseLimitId));
         samples.addLast(new Sample(nowNs, safe));
         while (nowNs - samples.getFirst().timeNs >= TrimRelease.GRACE_NS) {
             longSafe = samples.removeFirst().safe;

@@ -1,11 +1,11 @@
 package io.kestrel.cli;
 
-import io.kestrel.protocol.OmsCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.process.NodeProcess;
+import io.kestrel.protocol.OmsCall;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -95,20 +95,23 @@ class InterruptedMovesTest {
             int gatewayPort = local.process("gateway-1").node().address().port();
             local.ok("stop gateway-1");
             Files.delete(local.dir().resolve("run/gateway-1.pid"));
-            // The command takes this for a gateway of another folder, which may be frozen, and so ends once the leaders have moved.
+            // The command takes this for a gateway of another folder, which may be frozen, and so ends once the leaders
+            // have moved.
             try (ServerSocket silent = new ServerSocket(gatewayPort, 50, InetAddress.getLoopbackAddress())) {
                 local.run(move).failedWith(1, "add --stopped gateway-1");
                 assertThat(silent.isBound()).isTrue();
             }
             local.ok(Tapes.load(dir, 200, 1));
             try (Cluster cluster = local.open()) {
- cluster.connections().group(cluster.config().members("oms-1")).call(false, OmsCall.CODEC.encode(new OmsCall.SealRequests()), TestCluster.PATIENCE);
- }
+                cluster.connections()
+                        .group(cluster.config().members("oms-1"))
+                        .call(false, OmsCall.CODEC.encode(new OmsCall.SealRequests()), TestCluster.PATIENCE);
+            }
             for (String stream : List.of("trades-1", "requests-1")) {
                 local.awaitStatus(
                         stream + " to be trimmed",
                         status -> status.stream(stream)
-                                .filter(now -> now.trimmedId() > 10)
+                                .filter(now -> now.trimmedId() > now.lastId() / 2)
                                 .isPresent());
             }
 

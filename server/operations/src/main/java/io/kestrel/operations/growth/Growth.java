@@ -1,6 +1,5 @@
 package io.kestrel.operations.growth;
 
-import io.kestrel.platform.Release;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -21,6 +20,7 @@ import io.kestrel.operations.setup.Setup;
 import io.kestrel.operations.setup.SmallerShares;
 import io.kestrel.operations.setup.Startup;
 import io.kestrel.platform.Address;
+import io.kestrel.platform.Release;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,10 +61,15 @@ public final class Growth {
         }
         new LoggedGroups(cluster).requireRunningAndInFile();
         requireLastFinished(cluster, kind);
-        // A group starts new rules only once all its readers know them, so any one shows that of the gateways and ledgers.
+        // A group starts new rules only once all its readers know them, so any one shows that of the gateways and
+        // ledgers.
         Upgraded.require(
                 cluster,
-                kind.equals("oms") ? config.replicatedGroups().stream().filter(group -> group.startsWith("matching-")).toList() : List.of("oms-1"),
+                kind.equals("oms")
+                        ? config.replicatedGroups().stream()
+                                .filter(group -> group.startsWith("matching-"))
+                                .toList()
+                        : List.of("oms-1"),
                 Release.RULES,
                 "a new group starts the newest rules at once");
         if (kind.equals("oms")) {
