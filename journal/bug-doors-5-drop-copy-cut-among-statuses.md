@@ -6,8 +6,10 @@
 
 **Cause.** Every status's ExecID ended with the report that follows the whole snapshot.
 
-**Fix.** Only the last one does. The others end with 0, and a logon with that gets all the account's reports, or else News and every status again.
+**Fix.** Only the last one does. The others have 10^17 added, which is above any report's number. A logon with such a number gets News, every status again, and the reports that would have followed.
 
-**Cost.** A firm that is cut off there reads again the reports that the venue still has.
+**What failed.** The first fix, "Let a drop copy resume past its statuses only from the last", ended the others with 0, so that the firm read all reports again. Its test checked only the ExecIDs, and the tester's script still failed: orders from before an account's first watcher have no report that a drop copy shows.
+
+**Cost.** Those ExecIDs are longer, and their number needs 64 bits, as any does after a restore.
 
 **Test.** `DropCopyTest.onlyTheLastStatusLetsItResumeAfterTheStatuses`.

@@ -16,6 +16,9 @@ import quickfix.field.Text;
 
 /** The messages of a session that only watches. It has no tickets, so all that it says of an order comes from the report. */
 final class DropCopy {
+    /** Above every report's number. A firm that resumes from a number with this added gets all statuses again. */
+    private static final long AMONG_STATUSES = 100_000_000_000_000_000L;
+
     private static final String NO_SYMBOL = "[N/A]";
 
     private final ExecutionReports executions;
@@ -33,6 +36,14 @@ final class DropCopy {
         this.statusIdStart = replies.account() + "s" + Long.toUnsignedString(random, Character.MAX_RADIX) + ".";
     }
 
+    static boolean isAmongStatuses(long execIdEnd) {
+        return execIdEnd >= AMONG_STATUSES;
+    }
+
+    static long reportIn(long execIdEnd) {
+        return isAmongStatuses(execIdEnd) ? execIdEnd - AMONG_STATUSES : execIdEnd;
+    }
+
     @Nullable
     Reply apply(Report report) {
         Reply message =
@@ -46,11 +57,11 @@ final class DropCopy {
 
     /**
      * The last status's ExecID ends with the report that the session goes on after, so a firm can resume from it as from any other.
-     * The others end with 0, so that a firm which lacks the rest starts again.
+     * The others have {@link #AMONG_STATUSES} added.
      */
     void onSnapshot(TraderMessage.Snapshot part, Consumer<Supplier<Reply>> out) {
         for (OmsReply.Order order : part.orders()) {
-            release(0, out);
+            release(AMONG_STATUSES + part.lastReport(), out);
             held = order;
         }
         if (!part.more()) {

@@ -122,7 +122,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
                         token,
                         true,
                         !lastReport.isEmpty(),
-                        lastReport.isEmpty() ? 0 : Long.parseLong(lastReport),
+                        lastReport.isEmpty() ? 0 : DropCopy.reportIn(Long.parseLong(lastReport)),
                         0,
                         asks(CANCEL_ON_DISCONNECT),
                         1_000 * Integer.parseInt(heartbeatS),
@@ -244,7 +244,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         loaded.retellStatesBy(notices::tellAll);
         conversation = loaded;
         replayThrough = Math.min(loggedOn.lastReport(), loaded.store.lastReportAhead());
-        if (isDropCopy() && Engine.field(logon, LAST_REPORT).isEmpty() && loggedOn.lastReport() != 0) {
+        if (isDropCopy() && lacksStatuses(loggedOn)) {
             loaded.onReportsSkipped(loggedOn.lastReport());
             session().sendSnapshotAndNewReports();
         } else {
@@ -253,6 +253,11 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         if (!open && !isClosed() && loaded.store.reports().lastReport() >= replayThrough) {
             answerLogon();
         }
+    }
+
+    private boolean lacksStatuses(TraderMessage.LoggedOn loggedOn) {
+        String lastReport = Engine.field(logon, LAST_REPORT);
+        return lastReport.isEmpty() ? loggedOn.lastReport() != 0 : DropCopy.isAmongStatuses(Long.parseLong(lastReport));
     }
 
     private void answerLogon() {

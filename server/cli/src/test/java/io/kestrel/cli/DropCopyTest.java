@@ -141,11 +141,21 @@ class DropCopyTest {
             for (int request = 1; request <= 3; request++) {
                 trader.send(buy + request + "}").expect("{'type':'accepted'}");
             }
+            String place;
             try (var copy = dropCopy(cluster)) {
                 copy.awaitLogon().expect("35=B");
-                for (String end : List.of("-0", "-0", "-3")) {
-                    assertThat(StockInitiator.field(copy.expect("150=I"), 17)).endsWith(end);
-                }
+                place = StockInitiator.field(copy.expect("150=I 37=1-1"), 17).replaceFirst(".*-", "");
+            }
+            trader.send("{'type':'cancel','request':4,'symbol':'I1','target':1}")
+                    .expect("{'type':'accepted'}");
+            trader.expect("{'type':'cancelled'}");
+
+            try (var copy = dropCopy(cluster, "LogonTag2=8015=" + place)) {
+                copy.awaitLogon().expect("35=B");
+                copy.expect("150=I 37=1-2");
+                assertThat(StockInitiator.field(copy.expect("150=I 37=1-3"), 17))
+                        .endsWith("-3");
+                copy.expect("150=4 37=1-1");
             }
         }
     }

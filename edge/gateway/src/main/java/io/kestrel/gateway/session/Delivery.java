@@ -65,11 +65,12 @@ final class Delivery {
         catchUp();
     }
 
-    /** Sends the account's state in place of the reports from before the logon. */
+    /** Sends the account's state in place of the reports from before the logon, or through the one that it names. */
     void startWithSnapshot() {
-        beforeKept = logon;
-        sentReport = logon.lastReport();
-        cursorId = logon.streamId();
+        long lastReport = session.logon.resume() ? session.logon.lastReport() : logon.lastReport();
+        beforeKept = lastReport == logon.lastReport() ? logon : new Point(0, lastReport, 0);
+        sentReport = lastReport;
+        cursorId = beforeKept.streamId();
         new SnapshotSender(session, port, this).start();
     }
 
