@@ -48,7 +48,7 @@ final class FeedProcess {
                 first,
                 node.listening(node.ports().webSocket()),
                 start.cluster().secrets().nodeTls(node));
-        start.answerStatus(NodeConfig.FEED, trouble::get, revoked);
+        start.answerStatus(NodeConfig.FEED, trouble, revoked);
         start.serve(revoked);
     }
 
