@@ -4,15 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A withdrawal is confirmed while the bus is away, so only order management and the standby site have it. */
+/** Changes that were confirmed, and that the standby site has, but no ledger that serves. */
 class UnpostedEntriesTest {
     @TempDir
     private Path dir;
@@ -65,6 +67,36 @@ class UnpostedEntriesTest {
             // The other site has the first names.
             local.ok("add-ledger --hosts 127.0.0.1");
             local.ok("add-feed");
+            local.ok("restart keeper-primary gateway-standby-1");
+        }
+    }
+
+    @Test
+    void aRestoreKeepsARevocationThatOnlyTheStandbysLedgerShows() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> local.run("revoke trade 1 --serial 1").exit() == 0))
+                    .isTrue();
+            NodeConfig farLedger = local.process("ledger-standby-1").node();
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> KeeperFaultsTest.number(
+                                            farLedger, "SELECT COUNT(*) FROM changes WHERE kind = 'revocation'")
+                                    > 0))
+                    .isTrue();
+            local.ok("down");
+            for (String node : List.of("oms-1-a", "matching-1-a", "bus-1-a", "ledger-1")) {
+                new Disks(local, dir).erase(node);
+            }
+
+            local.ok("restore --bus-lost --accept-data-loss --generation 3 --from " + dir.resolve("backup"));
+            local.ok("up");
+
+            try (Cluster cluster = local.open()) {
+                assertThat(cluster.venue().groups().get(0).revocations()).hasSize(1);
+            }
         }
     }
 }

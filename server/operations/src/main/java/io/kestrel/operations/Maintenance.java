@@ -132,8 +132,8 @@ public final class Maintenance {
     public void restart(List<NodeProcess> processes) throws IOException {
         ClusterStatus status = cluster.status();
         List<NodeProcess> leadersLast = processes.stream()
-                .sorted(Comparator.comparing(
-                        process -> status.node(process.node().name()).leads()))
+                .sorted(Comparator.comparing(process -> process.node().isReplica()
+                        && status.node(process.node().name()).leads()))
                 .toList();
         for (NodeProcess process : leadersLast) {
             takeOut(process);
@@ -205,7 +205,7 @@ public final class Maintenance {
     /** No waiting gives a cluster more databases or a bus, and the next ledger's restart may be the cure. */
     void awaitReady(String name) throws IOException {
         await(name, CATCH_UP, node -> node.isHealthy() || Ledger.onlyHoldsTheTrim(node.note()));
-        NodeState now = cluster.status().node(name);
+        NodeState now = stateOf(name);
         progress.accept(Ledger.onlyHoldsTheTrim(now.note()) ? now.summary() : name + " is ready");
     }
 
@@ -220,6 +220,10 @@ public final class Maintenance {
             if (runsHere && !process.isRunning()) {
                 throw process.exited();
             }
+            if (node.isKeeper()) {
+                NodeStatus keeper = stateOf(name).replica();
+                return keeper != null && keeper.waitingFor().isEmpty();
+            }
             ClusterStatus status = cluster.status();
             NodeStatus replica = status.node(name).replica();
             return replica == null
@@ -228,9 +232,17 @@ public final class Maintenance {
                             && status.keepingUp(node.group()).contains(name);
         });
         if (!ready) {
-            throw new KestrelException("after " + timeout.toSeconds() + " s, "
-                    + cluster.status().node(name).summary());
+            throw new KestrelException(
+                    "after " + timeout.toSeconds() + " s, " + stateOf(name).summary());
         }
+    }
+
+    /** The cluster's status has no keeper. */
+    private NodeState stateOf(String name) throws IOException {
+        NodeProcess process = cluster.process(name);
+        return process.node().isKeeper()
+                ? new StatusSurvey(cluster).ask(process, SETTLING).join()
+                : cluster.status().node(name);
     }
 
     private void takeOut(NodeProcess process) throws IOException {

@@ -3,8 +3,10 @@ package io.kestrel.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.ClusterEdits;
+import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Sites;
 import io.kestrel.ledger.LedgerClient;
+import io.kestrel.operations.growth.NewLedgers;
 import io.kestrel.operations.recovery.SiteFolders;
 import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
@@ -60,6 +62,28 @@ class LeftBehindTest {
             move(false, Sites.FIRST);
             watch.look();
             assertThat(exits).singleElement().asString().contains("moved twice");
+        }
+    }
+
+    @Test
+    void aLedgerThatTakesARemovedOnesNameGetsAnotherKey() throws IOException {
+        try (Cluster first = create()) {
+            Path file = Cluster.fileIn(dir);
+            DurableFiles.edit(file, ClusterEdits.withoutNode(Files.readString(file), "ledger-2"));
+
+            try (Cluster smaller = first.reopen()) {
+                NodeConfig successor =
+                        NewLedgers.add(smaller, List.of("127.0.0.1"), 0).get(0);
+
+                assertThat(successor.name()).isEqualTo("ledger-2");
+                assertThat(smaller.secrets()
+                                .ownKeys()
+                                .keyOf(successor)
+                                .orElseThrow()
+                                .identity()
+                                .serial())
+                        .isEqualTo(2);
+            }
         }
     }
 

@@ -147,6 +147,10 @@ public final class BrokerLogins {
                 && claims.rows().noneMatch(claim -> keyOf(claims, claim).equals(key))) {
             AccountRange range = AccountRange.ofSubject(key.subject()).orElseThrow();
             insert(claims, claims.size(), range.first(), range.last(), key.serial());
+            if (state.venue.hasRules6()) {
+                // For the next restore, which may find it nowhere else.
+                state.auditTrail.add(traders.leases().logTimeMs(), key, BrokerClaim.actionOf(key), "");
+            }
         }
     }
 

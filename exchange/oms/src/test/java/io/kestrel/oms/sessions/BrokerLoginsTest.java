@@ -196,6 +196,16 @@ class BrokerLoginsTest {
         assertThat(oms.reports()).map(report -> report.kind).containsExactly(Report.Kind.LOGGED_IN);
     }
 
+    @Test
+    void aClaimThatARestoreKeepsIsInTheHistoryForTheNext() throws IOException {
+        oms.restoreWithLoss(new LossyRestore(List.of(), List.of(BROKER)));
+
+        assertThat(oms.query(new OmsCall.GetAuditTrail(0), OmsReply.AuditTrail.class)
+                        .entries())
+                .filteredOn(entry -> entry.action().equals(BrokerClaim.actionOf(BROKER)))
+                .hasSize(1);
+    }
+
     private void brokerComesAndGoes(long request) {
         send(login(1_001, 1_100, ANN + 1, TAKE_OVER).session, 1_001, request);
         oms.apply(new OmsChange.Revoke(BROKER));

@@ -154,7 +154,10 @@ public final class Growth {
         OwnKeys own = cluster.secrets().ownKeys();
         for (NodeConfig node : nodes) {
             if (!node.needsSecret() && cluster.secrets().hasSecret() && (node.isService() || own.areInUse())) {
-                own.issue(node, 1);
+                // A removed node may have had this name, and its key is revoked or still on its host.
+                own.issue(
+                        node,
+                        own.keyOf(node).map(key -> key.identity().serial()).orElse(0) + 1);
             }
         }
         if (config.usesTls()) {

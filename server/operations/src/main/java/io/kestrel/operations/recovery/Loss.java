@@ -1,5 +1,6 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.config.Sites;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
@@ -11,6 +12,7 @@ import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -138,9 +140,22 @@ final class Loss {
     }
 
     private void addChanges(String stream, long afterId, long lastId) throws IOException {
-        LostChanges changes = new LostChanges(remains, stream, afterId, lastId);
+        addChanges(stream, new LostChanges(remains, stream, afterId, lastId));
+        // The keeper posts without the bus. Its ledger does not run, so only its own host can read it.
+        Sites sites = cluster.config().sites();
+        if (sites.hasStandby() && cluster.isLocal(sites.keeperAt(sites.standby()))) {
+            try (Cluster both = cluster.spanningSites()) {
+                Remains withStandby = new Remains(both, true);
+                addChanges(
+                        stream,
+                        new LostChanges(withStandby, stream, Math.max(afterId, lastId), withStandby.postedId(stream)));
+            }
+        }
+    }
+
+    private void addChanges(String stream, LostChanges changes) {
         lines.addAll(changes.lines());
-        published.put(stream, changes.numbers());
+        published.computeIfAbsent(stream, first -> new HashSet<>()).addAll(changes.numbers());
         revoked.addAll(changes.revoked());
         claims.addAll(changes.claims());
     }

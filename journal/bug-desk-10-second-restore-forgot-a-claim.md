@@ -1,0 +1,9 @@
+# desk-10: a second restore forgot a broker's claim that the first had kept
+
+Found by a model that tested the operator's tools. A broker first logged on while the bus was down. After two restores of one backup, the account's trade key could trade.
+
+**Cause.** A restore finds claims in the history and the changes stream. A claim that it keeps went into neither.
+
+**Fix.** Under rules 6 it goes into the history, dated at the backup. It still reaches no ledger, so a second restore needs order management's folders to find it.
+
+**Test.** `BrokerLoginsTest.aClaimThatARestoreKeepsIsInTheHistoryForTheNext`.
