@@ -1,6 +1,6 @@
 # The upgrade test took a handover for a fault
 
-Found by CI, on a commit whose parent had passed this test five times. After a rebuild of `bus-1-a`, `PreviousReleaseTest` expected `bus-1-b` to lead, and `bus-1-c` did. Both ran 0.5.0.
+Found by CI, on a commit whose parent had passed this test. After a rebuild of `bus-1-a`, `PreviousReleaseTest` expected `bus-1-b` to lead, and `bus-1-c` did. Both ran 0.5.0.
 
 **Cause.** The test believed that an election timeout of 2 s keeps leaders in place. But a leader that is short of processor time for 0.75 s hands over, whatever the timeout, as the manual says.
 That run's logs were not kept, so this is inferred. Eight runs of the test's first half did not show it, even with busy loops on all of their cores: an overload that slows all alike causes no handover.
