@@ -19,6 +19,9 @@ import java.util.stream.Collectors;
 
 /** The folder {@code secrets} beside a cluster's file. */
 public final class Secrets {
+    /** That of UTF-8, as {@link #readPrivate} reads it. */
+    private static final String BYTE_ORDER_MARK = "\\xEF\\xBB\\xBF";
+
     private final Path folder;
     private final ClusterConfig config;
 
@@ -116,7 +119,7 @@ public final class Secrets {
     /** Reads a file that holds one key, as {@code kestrel key} prints it. */
     public static Key readKey(Path file) throws IOException {
         try {
-            return Keys.parse(readPrivate(file));
+            return Keys.parse(readPrivate(file).replaceFirst("^" + BYTE_ORDER_MARK, ""));
         } catch (MalformedException e) {
             throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
         }
