@@ -24,7 +24,12 @@ public record Identity(Scope scope, String subject, int serial) {
         return !scope.isOfAccount() && isSubject(subject);
     }
 
-    /** Whether a process must know the revocations before it serves this key. */
+    /** No revocation binds a holder of the cluster's secret. */
+    public boolean isRevocable() {
+        return scope != Scope.NODE && !equals(RECOVERY);
+    }
+
+    /** Whether a process must know the revocations before it serves this key at all. */
     public boolean isOutside() {
         return !scope.isInside() && !equals(RECOVERY);
     }

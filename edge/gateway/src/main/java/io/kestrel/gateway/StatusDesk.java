@@ -74,7 +74,7 @@ public final class StatusDesk implements Link.Listener {
             throw new MalformedException("this key has left too many answers unread at this " + kind);
         } else if (link.isAmong(revoked)) {
             refuse(link, NodeMessage.Rejected.REVOKED);
-        } else if (link.identity().isOutside() && !knowsRevocations.getAsBoolean()) {
+        } else if (link.identity().isRevocable() && !knowsRevocations.getAsBoolean()) {
             String cause = "order management does not answer, so this " + kind + " " + NodeStatus.CANNOT_TELL;
             refuse(link, new NodeMessage.Rejected(NodeMessage.Rejected.WHOLE_LINK, cause));
         } else {

@@ -35,6 +35,26 @@ class StatusDeskTest {
         assertThat(askUntilRefused(new Identity(Scope.READ, "other", 1))).isGreaterThan(1 << 20);
     }
 
+    @Test
+    void onlyAHolderOfTheSecretGetsTheStatusWhileRevocationsAreUnknown() {
+        var served = new AtomicLong();
+        var cutOff = new StatusDesk(
+                clock,
+                "gateway",
+                () -> {
+                    served.incrementAndGet();
+                    return StatusDesk.serving("gateway-1", "", List.of());
+                },
+                key -> false,
+                () -> false);
+        for (Identity key : List.of(Identity.RECOVERY, new Identity(Scope.GATEWAY, "gateway-2", 1))) {
+            Link link = new DeafLink(key, new AtomicLong());
+            cutOff.onOpen(link);
+            cutOff.onFrame(link, NodeMessage.CODEC.encode(new NodeMessage.GetStatus()));
+            assertThat(served).as("after %s has asked", key).hasValue(1);
+        }
+    }
+
     private long askUntilRefused(Identity key) {
         Link link = new DeafLink(key, new AtomicLong());
         desk.onOpen(link);

@@ -89,7 +89,9 @@ final class LedgerPort implements Link.Listener {
         if (link.isAmong(revocations.contains())) {
             send(link, NodeMessage.Rejected.REVOKED);
             link.close();
-        } else if (request instanceof NodeMessage.GetStatus && !mayServe(link)) {
+        } else if (request instanceof NodeMessage.GetStatus
+                && link.identity().isRevocable()
+                && !revocations.known().getAsBoolean()) {
             send(link, new NodeMessage.Rejected(NodeMessage.Rejected.WHOLE_LINK, UNKNOWN));
             link.close();
         } else if (request instanceof NodeMessage.GetStatus) {

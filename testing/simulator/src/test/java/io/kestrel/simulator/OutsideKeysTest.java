@@ -117,11 +117,13 @@ class OutsideKeysTest {
         String stream = scope == Scope.GATEWAY ? "reports-1" : "requests-1";
         scenario.waitSeconds(1);
         assertThat(ask(replica, process, node -> read(node, stream))).isEqualTo(SERVED);
+        assertThat(ask(replica, process, node -> node.status(PATIENCE))).isEqualTo(SERVED);
 
         scenario.isolateFromPeers(replica);
         scenario.waitSeconds(3);
 
         assertThat(ask(replica, process, node -> read(node, stream))).isNotEqualTo(SERVED);
+        assertThat(ask(replica, process, node -> node.status(PATIENCE))).contains("cannot tell");
     }
 
     @Test

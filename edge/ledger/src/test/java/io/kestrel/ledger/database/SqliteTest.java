@@ -121,11 +121,8 @@ class SqliteTest extends MendingContract {
             assertThatThrownBy(() -> copier.read(TRADES, 0))
                     .hasMessageContaining("cannot tell whether the key has been revoked");
             assertThatCode(() -> copier.holdings(timeout)).doesNotThrowAnyException();
-            KnownBug.expectFailure(
-                    "D22",
-                    "to raise a throwable",
-                    () -> assertThatThrownBy(
-                            () -> captured.node(ledger.member()).status(timeout)));
+            assertThatThrownBy(() -> captured.node(ledger.member()).status(timeout))
+                    .hasMessageContaining("cannot tell whether the key has been revoked");
             KnownBug.expectFailure(
                     "L15",
                     "cannot tell whether the key has been revoked",

@@ -3,7 +3,6 @@ package io.kestrel.node.port;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
-import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.replication.raft.Lag;
@@ -78,9 +77,9 @@ public final class KnownRevocations {
         return alone;
     }
 
-    /** Whether this node would know if the key's revocation had succeeded by then. None binds a holder of the cluster's secret. */
+    /** Whether this node would know if the key's revocation had succeeded by then. */
     public boolean areKnownFor(Identity key, long timeNs) {
-        return key.scope() == Scope.NODE || isCurrent(timeNs) || key.equals(Identity.RECOVERY);
+        return !key.isRevocable() || isCurrent(timeNs);
     }
 
     /** Whether a message that came at this time cannot be served yet. Those that tell or change nothing of the venue always can. */

@@ -96,7 +96,7 @@ public final class NodePort implements Link.Listener {
         } else if (session.scope().isInside() && !Codec.isOfKind(frame, NodeMessage.Vouch.class)) {
             // The log's thread may be reading such a link, while the loop applies.
             session.require(!session.replicating, "call on a link that carries its log");
-            handle(session, frame, 0);
+            handle(session, frame, platform.nanoTime());
         } else {
             // Decoding a long list would stop the loop for longer than an election timeout.
             session.require(
@@ -130,8 +130,7 @@ public final class NodePort implements Link.Listener {
             return;
         }
         // The cluster's own work is never held back here. Its subscriptions wait where they are served.
-        boolean passes =
-                session.scope().isInside() && !(revocations.isAlone() && message instanceof NodeMessage.Subscribe);
+        boolean passes = session.scope().isInside() && !(message instanceof NodeMessage.GetStatus);
         if (passes || !revocations.holdsUp(session.link.identity(), message, arrivedNs)) {
             listener.onMessage(session, message);
         } else if (!revocations.isAlone()) {

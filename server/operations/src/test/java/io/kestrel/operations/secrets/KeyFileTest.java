@@ -3,8 +3,8 @@ package io.kestrel.operations.secrets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.platform.Identity;
-import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.Keys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
