@@ -1,6 +1,6 @@
 # K10: with the documented rights, a lost transactional ID stopped output for ten minutes or for good
 
-Found by a model that tested release 0.3.0 on real brokers. **One case is open**: a transaction that hangs under the lost ID, in a cluster that runs without the right although `up` requires it.
+Found by a model that tested release 0.3.0 on real brokers. **One case is open**: a transaction that hangs under the lost ID.
 
 **How it showed.** A power cut took Kafka's transaction log, which it does not sync. The old producer could then be shut out only with `Alter` on the cluster, which the manual called optional.
 
@@ -8,9 +8,9 @@ Found by a model that tested release 0.3.0 on real brokers. **One case is open**
 
 **Fix.** A writer goes on only while the log ends with its own records, and [its batches expire](bug-k4-delayed-batch-lands.md). So 10 s after another fence has moved the end, it can add nothing.
 The fence reads that from the log (`LostProducers`): behind the lost producer's last batch lies either a marker of ours that is so old, or a message of a leader that has waited already.
-So later leaders do not wait again. `status` names a missing right.
+So later leaders do not wait again. `up` and `status` name a missing right.
 
-`up` and `setup` refuse without the right, which keeps any cluster that they start out of the open case below. That refusal was once withdrawn for the reasons that follow. It is back, since a default must be safe whatever it costs.
+The first fix had `up` refuse without the right, which would also cover the open case below. It was withdrawn, because it costs more than that case:
 
 - It helps no running cluster, since a rolling upgrade and a withdrawn right never meet `up`.
 - A cluster with the rights that 0.3.0 asked for could not be started again after any outage. That is a certain stop, to avoid one that needs a power cut within milliseconds of a fence under a new ID.
@@ -31,4 +31,4 @@ A real cut takes the ID only while it is too new to have been written back. Outp
 | Delete the topic | It may hold what a consumer has not read and the nodes have trimmed |
 | Fence without an anchor | Every batch's safety after a cut log would then rest on the clock alone |
 
-**Tests.** In `KafkaRightsTest`: the two that begin `withoutTheRightToAlter`, and `aTransactionThatHangsUnderALostId...`, which expects the open case to fail. The first asserts the refusal, where it used to assert that the setup passes.
+**Tests.** In `KafkaHazardTest`: the two that begin `withoutTheRightToAlter`, and `aTransactionThatHangsUnderALostId...`, which expects the open case to fail.

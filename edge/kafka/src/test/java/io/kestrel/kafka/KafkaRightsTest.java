@@ -33,9 +33,7 @@ class KafkaRightsTest extends LoneBrokerScenario {
         copy(TRANSACTION_LOG);
         publishAndStop(1, 100);
         restartWithoutTheRightToAlter("", TRANSACTION_LOG);
-        await(
-                () -> String.valueOf(catchThrowable(() -> bus.prepare(TIMEOUT))).contains("lacks the right to Alter"),
-                () -> "the setup to refuse");
+        await(() -> catchThrowable(() -> bus.prepare(TIMEOUT)) == null, () -> "the setup to pass");
 
         Leader next = leader(2);
         publish(next, 200);

@@ -42,9 +42,6 @@ record Brokerage(int known, List<BrokerSettings> answered, List<Node> silent, bo
 
     void require(int replicas) {
         answered.forEach(broker -> broker.require(replicas));
-        if (!mayAbort) {
-            throw new KestrelException(NO_RIGHT);
-        }
     }
 
     List<String> notes(int replicas) {
