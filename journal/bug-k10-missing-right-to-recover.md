@@ -17,6 +17,9 @@ The first fix had `up` refuse without the right, which would also cover the open
   The cure for both is the same grant, and neither loses data.
 - `Alter` on the cluster lets its holder change ACLs, so every node's credentials would control all of a shared Kafka. Its owner may rightly prefer to grant it only while `status` asks for it.
 
+It was tried again ("Refuse to set up on Kafka without the right to Alter") and reverted again: the manual promises that the lesser rights suffice, and the case stayed open for running clusters.
+Going on in a new topic needs no such right, and has not been tried.
+
 **What it assumes.** The broker's clock, as expiry does. And a writer of this release: one of 0.3.0 stamps a batch when it sends it, so a pause just before that escapes the wait.
 During an upgrade it could then add a repeat, which is an alarm, if its broker stayed up while the coordinator lost the ID. `models/batches.pml` has only the direct marker.
 
@@ -31,4 +34,4 @@ A real cut takes the ID only while it is too new to have been written back. Outp
 | Delete the topic | It may hold what a consumer has not read and the nodes have trimmed |
 | Fence without an anchor | Every batch's safety after a cut log would then rest on the clock alone |
 
-**Tests.** In `KafkaHazardTest`: the two that begin `withoutTheRightToAlter`, and `aTransactionThatHangsUnderALostId...`, which expects the open case to fail.
+**Tests.** In `KafkaRightsTest`: the two that begin `withoutTheRightToAlter`, and `aTransactionThatHangsUnderALostId...`, which expects the open case to fail.

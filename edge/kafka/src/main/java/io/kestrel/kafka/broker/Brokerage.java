@@ -1,6 +1,5 @@
 package io.kestrel.kafka.broker;
 
-import io.kestrel.client.KestrelException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
