@@ -6,8 +6,17 @@ If that trader froze on a live host, cancel-on-disconnect waited until it was re
 **Fix.** When a heartbeat's tick finds such a trader paused, the gateway reads on, and keeps what it reads as bytes until its turn (`HeldFrames`, and the text ports' inbox). It then hears the heartbeats or their absence.
 The bytes do not join the submitter's backlogs, where they would keep other traders paused.
 
-**Left.** The earlier entry shows that any bound only moves the limit. It has moved from 4 KiB to a share of a pool: 12 MiB for a lone binary trader, where the Java client has under 2 MiB unanswered by default.
-Beyond it the silence is excused as before. Closing the session there would shut the hole, but would cancel a live trader's orders for a backlog, and refuse a fast writer. Both are promised not to happen.
+**Beyond the room.** Any bound only moves the limit, and a crowd leaves none. Silence beyond it was excused for as long as order management held requests back, which has no limit.
+
+| Option | Result |
+| --- | --- |
+| Close the session | It cancels a live trader's orders for a backlog |
+| Send the trader away, with 5 s to return | Our first plan, dropped on reading: logons wait among the held batches, so a live trader could not return in time |
+| **Read on, drop what does not fit, and send the trader away once requests flow again** (`Overrun`) | Chosen. Silence is heard and not guessed, it needs no memory, and the trader repeats its requests as after a gateway's death |
+
+It starts when the group has confirmed nothing for 2 s. A fast writer that is only slowed is never dropped from. Since a frame can now be dropped, no room need be set aside for a read then, so a crowd with small backlogs is held whole.
+
+**Left.** A trader that freezes behind more than is read ahead, while its backlog moves, is noticed once the two kernels' buffers have been read. Dropping there would refuse a fast writer, which is promised not to happen.
 `TextConnectionTest.aTraderThatFreezesBehindMoreThanIsReadAheadIsClosed` shows it as an expected failure.
 
 **A hole in the first fix.** It went by the logon, so a session that only inherited protected orders was not read ahead. Only order management knows of those, and under rules 6 a bit of its answer to the login says so.
@@ -15,4 +24,7 @@ Reading ahead for every session would need no bit, but any flood would then use 
 
 **Test.** `HeldRequestsTest.theOrdersOfAPausedTraderGoWhenSheFreezes`, which was expected to fail, and `TextConnectionTest.aPausedTraderWithCancelOnDisconnectIsClosedOnlyIfItFreezes`.
 
-**Cost.** Up to 64 MiB for each binary loop. The text ports use their existing pool.
+`theOrdersGoWhenSheFreezesBehindMoreThanCanBeHeld` and `ifSheLivesSheLosesNoOrderAndNoRequest` cover the dropping.
+
+**Cost.** The binary loops share an eighth of the heap. At first each had 64 MiB, whatever the heap. The text ports use their existing pool.
+A live trader whose messages were dropped must reconnect after the outage, and loses its orders if that takes over 5 s.

@@ -1,5 +1,6 @@
 package io.kestrel.gateway;
 
+import io.kestrel.gateway.session.Overrun;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Pulse;
@@ -40,6 +41,7 @@ final class BinaryConnection implements BrokerPort {
     private final Link link;
     private final Polls.Socket socket;
     private final HeldFrames held;
+    private final Overrun overrun = new Overrun();
     private final long openedNs;
     private final Timers.Deadline logonDeadline;
     private @Nullable BaseSession session;
@@ -75,7 +77,10 @@ final class BinaryConnection implements BrokerPort {
             pulse.heard();
         }
         if (readsAhead) {
-            held.add(frame);
+            overrun.onRead(frame.capacity());
+            if (!overrun.drops(held.hasRoomFor(frame.capacity()))) {
+                held.add(frame);
+            }
             listenAsNeeded();
         } else {
             take(frame, arrivedNs);
@@ -99,16 +104,21 @@ final class BinaryConnection implements BrokerPort {
             // No later than any of them came.
             take(held.take(), openedNs);
         }
-        readsAhead = !held.isEmpty() || (readsAhead && paused);
+        readsAhead = !held.isEmpty() || (readsAhead && paused) || overrun.hasDropped();
         listenAsNeeded();
         if (linkClosed && held.isEmpty()) {
             requireNonNull(session).finish(false);
+        } else if (!paused) {
+            overrun.onDrained(requireNonNull(session), platform.nanoTime());
         }
     }
 
     /** Only by reading a paused trader can one tell whether it has frozen, and that matters if its orders must then go. */
     private boolean isSilenceOwnDoing() {
         if (paused && requireNonNull(session).cancelsOnDisconnect()) {
+            if (readsAhead && deaf) {
+                overrun.onDeafTick(session, platform.nanoTime());
+            }
             readsAhead = true;
             listenAsNeeded();
         }
@@ -117,7 +127,7 @@ final class BinaryConnection implements BrokerPort {
 
     private void listenAsNeeded() {
         boolean hasRoom = held.reserveRead(readsAhead);
-        deaf = readsAhead ? !hasRoom : paused;
+        deaf = readsAhead ? overrun.isDeaf(!hasRoom) : paused;
         socket.pause(deaf);
         link.pauseReads(deaf);
     }
@@ -218,6 +228,9 @@ final class BinaryConnection implements BrokerPort {
     @Override
     public void pauseReads(boolean paused) {
         this.paused = paused;
+        if (!paused) {
+            overrun.onResumed();
+        }
         listenAsNeeded();
         if (readsAhead && !paused) {
             requireNonNull(session).later(0, this::takeHeld);

@@ -29,10 +29,10 @@ public final class Gateway {
     private final Sessions sessions;
     private final StatusDesk desk;
     private final Polls polls;
-    private final MemoryPool heldFrames = new MemoryPool(HELD_FRAMES_BYTES);
     private final BinaryConnection.Scratch scratch = new BinaryConnection.Scratch();
     private final IdentityHashMap<Link, BinaryConnection> traders = new IdentityHashMap<>();
 
+    private MemoryPool heldFrames = new MemoryPool(HELD_FRAMES_BYTES);
     private BooleanSupplier knowsRevocations = () -> true;
 
     /** Listens on the node's address, and adds its own duty cycle. {@code revoked} is asked about operators' keys. */
@@ -52,6 +52,12 @@ public final class Gateway {
     /** For a gateway whose list of revoked keys can fall behind. An outside key gets no status while it may have. */
     public Gateway knowingRevocationsWhile(BooleanSupplier current) {
         knowsRevocations = current;
+        return this;
+    }
+
+    /** Sets the room for what is read ahead from the traders that connect from now on. */
+    public Gateway readingAheadInto(MemoryPool pool) {
+        heldFrames = pool;
         return this;
     }
 

@@ -44,10 +44,13 @@ final class HeldFrames {
         return frames.isEmpty();
     }
 
+    boolean hasRoomFor(int moreBytes) {
+        return bytes + moreBytes <= (share.pool().freeBytes() + reservedBytes) / 4;
+    }
+
     /** Sets room aside for the next read, since a whole crowd can be allowed one before any has come. Returns whether it did. */
     boolean reserveRead(boolean wanted) {
-        boolean fits = bytes + READ_BYTES <= (share.pool().freeBytes() + reservedBytes) / 4;
-        reservedBytes = wanted && fits ? READ_BYTES : 0;
+        reservedBytes = wanted && hasRoomFor(READ_BYTES) ? READ_BYTES : 0;
         count(0);
         return reservedBytes != 0;
     }

@@ -57,8 +57,7 @@ class CleanCloseTest extends SharedVenue {
                 frame = socket.nextFrame();
             }
             sent.get();
-            int status = frame.status();
-            KnownBug.expectFailure("venue2-4", "1011", () -> assertThat(status).isEqualTo(1000));
+            assertThat(frame.status()).isEqualTo(1000);
         }
     }
 

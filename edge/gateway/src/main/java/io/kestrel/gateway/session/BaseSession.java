@@ -62,6 +62,11 @@ public abstract sealed class BaseSession permits Session, RangeSession {
         return logon.cancelOnDisconnect();
     }
 
+    /** Whether a trader's group has lately confirmed nothing of what waits for it. */
+    public boolean isHeldUp() {
+        return false;
+    }
+
     /** The instruments of the account's group. Known once the session is logged on. */
     public abstract Listings listings();
 

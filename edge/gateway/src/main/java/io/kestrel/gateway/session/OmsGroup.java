@@ -73,6 +73,10 @@ final class OmsGroup {
         lease.onLogOut(account, token);
     }
 
+    boolean isHeldUp() {
+        return lease.isHeldUp();
+    }
+
     /** A session that was sent away keeps its token until it is logged out, which would end a successor that shared it. */
     boolean hasToken(int account, long token) {
         return feed.hasToken(account, token) || lease.isHeldBy(account, token);

@@ -317,6 +317,11 @@ public final class Session extends BaseSession {
         }
     }
 
+    @Override
+    public boolean isHeldUp() {
+        return lane != null && requireNonNull(group).isHeldUp();
+    }
+
     boolean maySendAway(long nowNs) {
         return lane != null && stage == Stage.OPEN && share().maySendAway(nowNs);
     }

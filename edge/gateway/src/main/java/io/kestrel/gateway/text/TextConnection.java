@@ -1,5 +1,6 @@
 package io.kestrel.gateway.text;
 
+import io.kestrel.gateway.session.Overrun;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Pulse;
@@ -65,6 +66,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     private final Polls.Socket input;
     private final Inbox<M> inbox = new Inbox<>(this::decode);
     private final MemoryPool.Share held;
+    private final Overrun overrun = new Overrun();
     private final Runnable turn = this::takeTurn;
 
     private @Nullable BaseSession session;
@@ -86,6 +88,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     private boolean inputEnded;
     private boolean greeted;
     private boolean queueWatched;
+    private boolean endWatched;
     private boolean due;
     private boolean flushFollows;
     private boolean paused;
@@ -233,7 +236,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     /** After {@link #endInput}, whether every request is known to have been applied. */
     protected final boolean hasFinished() {
-        return session == null ? !greeted : session.hasFinished();
+        return session == null ? !greeted : session.hasFinished() && !overrun.hasDropped();
     }
 
     /** Counts input that makes no message. A trader with too much of it is not read for a while. */
@@ -268,6 +271,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     /** Only by reading a paused trader can one tell whether it has frozen, and that matters if its orders must then go. */
     private boolean isSilenceOwnDoing() {
         if (session != null && session.cancelsOnDisconnect() && isDeaf()) {
+            if (readsAhead && paused) {
+                overrun.onDeafTick(session, server.loop().nanoTime());
+            }
             readsAhead = true;
             serveSoon();
         }
@@ -287,7 +293,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     /** Whether the socket is not read, so that the peer's silence is this side's doing. */
     private boolean isDeaf() {
         long limitBytes = readsAhead ? unreadLimitBytes() / 2 : PAUSE_BYTES;
-        return inbox.bytes() > limitBytes || bytesWhilePaused > limitBytes;
+        return overrun.isDeaf(inbox.bytes() > limitBytes || bytesWhilePaused > limitBytes);
     }
 
     /** The most that this trader should leave unread, which is less the more the others do. */
@@ -428,6 +434,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     @Override
     public final void pauseReads(boolean pause) {
         paused = pause;
+        if (!pause) {
+            overrun.onResumed();
+        }
         bytesWhilePaused = 0;
         serveSoon();
     }
@@ -455,14 +464,16 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     @Override
     public final void channelRead(ChannelHandlerContext context, Object message) {
-        if (closed || overflowed) {
+        String text = (String) message;
+        boolean fits = !readsAhead || inbox.bytes() + text.length() <= unreadLimitBytes() * 3 / 4;
+        if (closed || overflowed || overrun.drops(fits)) {
             return;
         }
         if (!greeted && inbox.isEmpty()) {
             // This one either logs on or ends the connection.
             context.pipeline().remove(StrangerLimit.class);
         }
-        inbox.add((String) message, readingArrivedNs);
+        inbox.add(text, readingArrivedNs);
         if (isDeaf()) {
             listenAsNeeded();
         }
@@ -526,6 +537,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             end(CloseCause.SLOW_READER, "too much is unread before the logon");
         }
         takeMessages();
+        if (overrun.hasDropped() && !inputEnded && !paused && inbox.isEmpty() && !holdsRequests()) {
+            overrun.onDrained(anySession(), server.loop().nanoTime());
+        }
         if (!closed) {
             afterTurn();
             boolean wasFull = !hasRoomToWrite();
@@ -545,9 +559,20 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             end(CloseCause.SILENT, "the connection was closed");
         } else if (inbox.isEmpty() && !holdsRequests()) {
             session.finish(channel.isActive());
-        } else {
+        } else if (!endAwaitsItsTurn(session)) {
             session.expectFinish();
+        } else if (!endWatched) {
+            endWatched = true;
+            server.sessions().timers().at(server.loop().nanoTime() + QUEUE_WATCH_NS, () -> {
+                endWatched = false;
+                serveSoon();
+            });
         }
+    }
+
+    /** A farewell that has been read ahead does not overtake the requests of a trader who stays for their answers, while those flow. */
+    private boolean endAwaitsItsTurn(BaseSession leaving) {
+        return readsAhead && channel.isActive() && hasRoomToWrite() && !leaving.isHeldUp();
     }
 
     private void countHeld() {
@@ -620,6 +645,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
             if (bytes.isWritable()) {
                 input.onEmptied();
             }
+            overrun.onRead(bytes.readableBytes());
             bytesWhilePaused += paused ? bytes.readableBytes() : 0;
             context.fireChannelRead(bytes);
         }

@@ -1,5 +1,6 @@
 package io.kestrel.cli.process;
 
+import io.kestrel.gateway.text.MemoryPool;
 import io.kestrel.client.RevokedKeys;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
@@ -22,11 +23,12 @@ final class GatewayProcess {
         RevokedKeys revoked = start.followRevocations();
         long loops = loopCount(start.config(), start.node());
         Writers writers = new Writers(name + ".w", (int) loops);
+        MemoryPool heldFrames = new MemoryPool(Runtime.getRuntime().maxMemory() / 8);
         for (int i = 0; i < loops; i++) {
             EventLoop loop = i == 0 ? start.loop() : start.loop().sibling(name + "." + i);
             loop.execute(() -> loop.shareWrites(writers));
             Gateway gateway = loop.call(() -> new Gateway(loop, start.config(), name, start.key(), revoked::contains)
-                    .knowingRevocationsWhile(revoked::isCurrent));
+                    .knowingRevocationsWhile(revoked::isCurrent).readingAheadInto(heldFrames));
             loop.execute(() -> loop.add(nowNs -> {
                 loop.pace(gateway.sessions().pollIntervalNs());
                 return false;

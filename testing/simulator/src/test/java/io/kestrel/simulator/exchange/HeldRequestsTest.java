@@ -1,5 +1,7 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
@@ -128,6 +130,45 @@ class HeldRequestsTest {
         hold(8);
 
         assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(freezes ? 0 : 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20_000})
+    void theOrdersGoWhenSheFreezesBehindMoreThanCanBeHeld(int poolBytes) {
+        overrun(poolBytes);
+        floor.desk.pause();
+        hold(8);
+
+        assertThat(floor.orders(FIRST_ACCOUNT + 1)).isEmpty();
+    }
+
+    /** The largest pool has no room for a whole read, but holds all that she sends. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "20000, 1", "700000, 0"})
+    void ifSheLivesSheLosesNoOrderAndNoRequest(int poolBytes, int disconnects) {
+        Seat carol = overrun(poolBytes);
+        hold(20);
+        assertThat(carol.disconnects).isEmpty();
+
+        floor.await("all are answered", () -> carol.answers.size() == carol.sent);
+        floor.world.runFor(7 * World.SECONDS);
+        assertThat(carol.disconnects).hasSize(disconnects);
+        assertThat(carol.answers).containsOnly(Outcome.ACCEPTED);
+        assertThat(carol.reports).doesNotContain(Report.Kind.CANCELLED);
+    }
+
+    private Seat overrun(int poolBytes) {
+        floor.limitReadingAhead(poolBytes);
+        Seat carol = floor.logOn(
+                FIRST_ACCOUNT + 1, TraderOptions.DEFAULT.withCancelOnDisconnect().withDeadlineMs(0), WATCHED);
+        carol.order(1, true, GTC);
+        floor.await("the order rests", () -> carol.answers.size() == 1);
+        hold(1);
+        carol.order(20_000, true, GTC);
+        hold(1);
+        carol.order(5_000, true, GTC);
+        hold(1);
+        return carol;
     }
 
     @Test

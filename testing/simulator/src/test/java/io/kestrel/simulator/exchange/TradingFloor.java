@@ -1,5 +1,6 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.gateway.text.MemoryPool;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -123,6 +124,10 @@ final class TradingFloor {
 
     long scans() {
         return requireNonNull(gateway).sessions().scans();
+    }
+
+    void limitReadingAhead(long bytes) {
+        requireNonNull(gateway).readingAheadInto(new MemoryPool(bytes));
     }
 
     Readings readings() {

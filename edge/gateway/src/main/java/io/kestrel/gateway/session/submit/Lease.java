@@ -19,6 +19,8 @@ import java.util.function.Consumer;
 public final class Lease {
     private static final long RENEWAL_NS = TimeUnit.MILLISECONDS.toNanos(Submission.LEASE_RENEWAL_MS);
 
+    private static final long HELD_UP_NS = 2_000_000_000L;
+
     private record Holder(int account, long token) {}
 
     private static final class Leaver {
@@ -39,12 +41,15 @@ public final class Lease {
     private final Set<Holder> holders = new HashSet<>();
     private long renewedNs;
     private boolean calling;
+    private long confirmedBytes;
+    private long movedNs;
 
     public Lease(long id, Submitter submitter, BiConsumer<OmsCall, Consumer<OmsReply>> caller, long nowNs) {
         this.id = id;
         this.submitter = submitter;
         this.caller = caller;
         this.renewedNs = nowNs;
+        this.movedNs = nowNs;
     }
 
     /** Any session may need the lease: it can inherit orders that are to be cancelled on a disconnect. */
@@ -62,6 +67,11 @@ public final class Lease {
         leavers.add(new Leaver(new OmsCall.Departure(account, token)));
     }
 
+    /** Whether batches had waited for long at the last renewal, with none confirmed. */
+    public boolean isHeldUp() {
+        return renewedNs - movedNs >= HELD_UP_NS;
+    }
+
     public void poll(long nowNs) {
         // Brokers hold no lease. A renewal that nobody needs does nothing, but its confirmation tells the log's time.
         boolean renews = !holders.isEmpty() || (submitter.clock.isDoubtful() && submitter.waitNs(nowNs) == 0);
@@ -69,6 +79,10 @@ public final class Lease {
             return;
         }
         renewedNs = nowNs;
+        if (submitter.waitNs(nowNs) == 0 || confirmedBytes != submitter.everConfirmedBytes()) {
+            confirmedBytes = submitter.everConfirmedBytes();
+            movedNs = nowNs;
+        }
         if (!submitter.hasWaitingControl()) {
             leavers.forEach(
                     leaver -> leaver.submittedBytes = Math.min(leaver.submittedBytes, submitter.everSubmittedBytes()));
