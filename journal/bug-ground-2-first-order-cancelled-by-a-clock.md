@@ -1,11 +1,23 @@
-# ground-2: wrong clocks cancel a venue's first orders
+# ground-2: wrong clocks cancelled a venue's first orders
 
-Open. [The fix for stress-2](bug-stress-2-clock-behind-after-an-outage.md) caused it, and names it as a cost. A model that checked the changed tests found that the test which showed it had been changed to pass.
+[The fix for stress-2](bug-stress-2-clock-behind-after-an-outage.md) caused it. A model that checked the changed tests found that the test which showed it had been changed to pass.
 
-**How it showed.** In the simulator, all of matching's clocks are a minute ahead, or all of order management's a minute behind. The venue's first order is accepted and then cancelled, although it is in time. Later orders rest.
+**How it showed.** In the simulator, all of matching's clocks are a minute ahead, or all of order management's a minute behind. The venue's first order was accepted and then cancelled, although it was in time.
+So was the first order after a step in a quiet market, however much later it came.
 
-**Cause.** Order management learns matching's time from receipts, and takes the offset for zero until the first. Release 0.5.0 dropped deadlines until then, which let late orders trade.
+**Cause.** Order management learned matching's time only from the receipts of orders, and took the offset for zero until the first. Release 0.5.0 dropped deadlines until then, which let late orders trade.
 
-**Not tried.** No fix was attempted. Learning the offset from a receipt that precedes any order would avoid both faults.
+**Fix**, in rules 6. An idle publisher calls matching ten times a second. Those calls now carry what order management takes matching's time to be. If that stays over 100 ms behind for 250 ms,
+matching's leader (`TimeWatch`) logs a command that writes a receipt for no orders. Healthy clocks cause none.
 
-**Test.** `evenIfMatchingsClocksAreTheLaterOnes` in the simulator's `DeadlinesTest`, an expected failure.
+| Other option | Why not |
+| --- | --- |
+| Ask once, at a group's first listing | It misses every later step, and takes one of matching's sequence numbers in every venue |
+| Ask at intervals | An idle venue's logs and sequences would grow |
+| Refuse orders until the offset is known | A wrong clock must refuse no order, and the offset can go stale again |
+
+**Left.** An order that comes within a second of a step, or of the first listing beside wrong clocks, can still be cancelled.
+
+**Test.** `evenIfMatchingsClocksAreTheLaterOnes` in the simulator's `DeadlinesTest`, which was an expected failure, and `aStepInAQuietMarketCostsNoLaterOrder`.
+
+**Cost.** A new command and a new notice. An order's path is unchanged.

@@ -26,4 +26,4 @@ so we left it alone. A lag at matching is now covered, and an offset that a lag 
 **Test.** In the simulator's `DeadlinesTest`, `ordersThatWaitOutAnOutageOfMatchingAreLateWhateverItsClocksSayThen` and `aVenuesFirstOrderKeepsItsDeadline`; two cases in order management's.
 `wrongClocksNeitherRefuseATimelyOrderNorLetALateOneIn` had relied on the first order losing its deadline, and now lets another trader go first. The simulator's audit accepts a cancel for a deadline only if the entry's time or a time that was sent with the block is past it.
 
-**Cost.** Six bytes in each block of orders and its log entry, and one byte in other blocks. A new leader of order management sends no orders until its first command has committed. If matching's clocks are ahead by more than a deadline, a venue's first orders are cancelled.
+**Cost.** Six bytes in each block of orders and its log entry, and one byte in other blocks. A new leader of order management sends no orders until its first command has committed. It also caused [ground-2](bug-ground-2-first-order-cancelled-by-a-clock.md).

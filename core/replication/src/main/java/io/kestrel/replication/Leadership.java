@@ -25,6 +25,9 @@ public interface Leadership extends ReplicaView {
      */
     void remindOfTime(long timeMs);
 
+    /** About the time that an entry would get now. */
+    long timeMs();
+
     /** How long this node's syncs take, stalls aside. */
     long steadySyncNs();
 

@@ -40,7 +40,8 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
 
     @Override
     public void append(Block block) {
-        link.send(new NodeMessage.Append(stream, attempt, epoch, block, session == null ? 0 : session.leastTimeMs()));
+        link.send(
+                new NodeMessage.Append(stream, attempt, epoch, block, session == null ? 0 : session.timeMsFor(block)));
     }
 
     @Override

@@ -65,8 +65,8 @@ public interface Receiver {
         /** The session is over, and the fate of its unanswered appends is unknown. */
         void onFailure(String cause);
 
-        /** See {@link Machine#beforeBlock}. */
-        default long leastTimeMs() {
+        /** See {@link SendersTime}. */
+        default long timeMsFor(Block block) {
             return 0;
         }
 

@@ -1,6 +1,5 @@
 package io.kestrel.gateway;
 
-import io.kestrel.gateway.session.Overrun;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Pulse;
@@ -8,6 +7,7 @@ import io.kestrel.client.ReportCursor;
 import io.kestrel.client.Timers;
 import io.kestrel.gateway.session.BaseSession;
 import io.kestrel.gateway.session.BrokerPort;
+import io.kestrel.gateway.session.Overrun;
 import io.kestrel.gateway.session.RangeSession;
 import io.kestrel.gateway.session.Session;
 import io.kestrel.gateway.session.Sessions;

@@ -420,6 +420,11 @@ public final class MatchingMachine implements Machine {
             met.set(other, 1);
             return new UnsafeBuffer(new byte[0]);
         }
+        if (Codec.isOfKind(body, MatchingCall.TellTime.class)) {
+            entryTimeMs = timeMs;
+            tell(((MatchingCall.TellTime) MatchingCall.CODEC.decode(body)).omsGroup(), new Notice.Time());
+            return new UnsafeBuffer(new byte[0]);
+        }
         startRules(Rules.Start.CODEC.decode(body).version(), timeMs);
         return Rules.CODEC.encode(rules());
     }

@@ -7,7 +7,6 @@ import io.kestrel.client.TraderListener;
 import io.kestrel.client.TraderOptions;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TimeInForce;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

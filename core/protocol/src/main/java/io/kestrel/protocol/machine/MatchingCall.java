@@ -26,4 +26,8 @@ public sealed interface MatchingCall {
     /** An operator's query before a forced admission. It is answered with a {@link LostExchange.Verdict}. */
     @Tag(125)
     record CanDoWithout(LostExchange.Span span) implements MatchingCall {}
+
+    /** This order-management group takes the log's time for earlier than it is. Only under the sixth rules. */
+    @Tag(126)
+    record TellTime(int omsGroup) implements MatchingCall {}
 }

@@ -98,9 +98,13 @@ final class GroupClock {
         agree(nowMs());
     }
 
+    long timeMs() {
+        return nowMs() + offsetMs;
+    }
+
     /** The time of the leader's next entry. It is never zero, which stands for no time. */
     long stamp() {
-        long agreedMs = nowMs() + offsetMs;
+        long agreedMs = timeMs();
         long ownMs = platform.epochMillis();
         // Offsets are whole milliseconds, so an agreed time could otherwise be ahead of every clock.
         long timeMs = Math.max(1, Math.abs(agreedMs - ownMs) <= 1 ? ownMs : agreedMs);

@@ -366,6 +366,11 @@ public final class Replica implements Leadership {
     }
 
     @Override
+    public long timeMs() {
+        return clock.timeMs();
+    }
+
+    @Override
     public long steadySyncNs() {
         return store.steadySyncNs();
     }

@@ -127,6 +127,11 @@ public final class Proposer implements MachineAdapter.Observer {
         replica.get().remindOfTime(timeMs);
     }
 
+    /** See {@link Leadership#timeMs}. */
+    public long timeMs() {
+        return replica.get().timeMs();
+    }
+
     /** See {@link Leadership#lineage}. */
     public Lineage lineage() {
         return replica.get().lineage();

@@ -15,6 +15,7 @@ import io.kestrel.stream.Bookmarks;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Receiver;
 import io.kestrel.stream.Registry;
+import io.kestrel.stream.SendersTime;
 import io.kestrel.stream.apply.Proposer;
 import io.kestrel.stream.buffer.Cursor;
 import io.kestrel.stream.buffer.MessageBuffer;
@@ -24,7 +25,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,7 @@ public final class Publisher {
     private final TrimMargin margin;
     private Gate gate = block -> true;
     private IntSupplier rules = () -> 0;
-    private LongSupplier leastTimeMs = () -> 0;
+    private SendersTime time = SendersTime.NONE;
     private @Nullable Epoch epoch;
     private @Nullable Attempt attempt;
     private long retryNs;
@@ -97,9 +97,9 @@ public final class Publisher {
         return this;
     }
 
-    /** For a stream with deadlines: tells the receiver their time with each block, and sends none while that is negative. */
-    public Publisher telling(LongSupplier deadlinesTimeMs) {
-        leastTimeMs = deadlinesTimeMs;
+    /** For a stream with deadlines. */
+    public Publisher telling(SendersTime deadlinesTime) {
+        time = deadlinesTime;
         return this;
     }
 
@@ -248,7 +248,7 @@ public final class Publisher {
                         + buffer.trimmedId());
                 return false;
             }
-            if ((!checked && !check(cursor.position())) || leastTimeMs() < 0) {
+            if ((!checked && !check(cursor.position())) || time.leastMs() < 0) {
                 return false;
             }
             Block block = unconfirmedBytes < WINDOW_BYTES ? next(cursor) : null;
@@ -355,8 +355,8 @@ public final class Publisher {
         }
 
         @Override
-        public long leastTimeMs() {
-            return leastTimeMs.getAsLong();
+        public long timeMsFor(Block block) {
+            return block.count() == 0 ? time.presumedMs() : time.leastMs();
         }
 
         @Override

@@ -52,7 +52,8 @@ public final class Overrun {
     /** The session has taken all that was kept, and would take more. */
     public void onDrained(BaseSession session, long nowNs) {
         if (dropping) {
-            ((Session) session).sendAway(nowNs, "more requests waited than this gateway can hold; send the unanswered ones again");
+            ((Session) session)
+                    .sendAway(nowNs, "more requests waited than this gateway can hold; send the unanswered ones again");
         }
     }
 }

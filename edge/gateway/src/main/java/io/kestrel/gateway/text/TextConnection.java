@@ -1,12 +1,12 @@
 package io.kestrel.gateway.text;
 
-import io.kestrel.gateway.session.Overrun;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Pulse;
 import io.kestrel.gateway.Polls;
 import io.kestrel.gateway.session.BaseSession;
 import io.kestrel.gateway.session.BrokerPort;
+import io.kestrel.gateway.session.Overrun;
 import io.kestrel.gateway.session.Session;
 import io.kestrel.gateway.session.TraderPort;
 import io.kestrel.platform.Identity;

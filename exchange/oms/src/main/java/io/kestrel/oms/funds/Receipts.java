@@ -155,7 +155,7 @@ public final class Receipts {
             onTriggered(stop);
         } else if (notice instanceof Notice.Started) {
             matching.handOver(matchingGroup);
-        } else if (!(notice instanceof Notice.Pulled)) {
+        } else if (!(notice instanceof Notice.Pulled || notice instanceof Notice.Time)) {
             throw new NoOtherCase(notice);
         }
     }

@@ -1,10 +1,10 @@
 package io.kestrel.cli.process;
 
-import io.kestrel.gateway.text.MemoryPool;
 import io.kestrel.client.RevokedKeys;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.gateway.Gateway;
+import io.kestrel.gateway.text.MemoryPool;
 import io.kestrel.operations.process.HostResources;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Writers;
@@ -28,7 +28,8 @@ final class GatewayProcess {
             EventLoop loop = i == 0 ? start.loop() : start.loop().sibling(name + "." + i);
             loop.execute(() -> loop.shareWrites(writers));
             Gateway gateway = loop.call(() -> new Gateway(loop, start.config(), name, start.key(), revoked::contains)
-                    .knowingRevocationsWhile(revoked::isCurrent).readingAheadInto(heldFrames));
+                    .knowingRevocationsWhile(revoked::isCurrent)
+                    .readingAheadInto(heldFrames));
             loop.execute(() -> loop.add(nowNs -> {
                 loop.pace(gateway.sessions().pollIntervalNs());
                 return false;

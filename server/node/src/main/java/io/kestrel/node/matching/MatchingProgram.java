@@ -5,6 +5,7 @@ import io.kestrel.node.common.CommonParts;
 import io.kestrel.node.common.Program;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.routes.Route;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.buffer.MessageBuffer;
@@ -16,9 +17,11 @@ import org.agrona.DirectBuffer;
 public final class MatchingProgram implements Program {
     private final CommonParts node;
     private final SilenceWatch silences;
+    private final TimeWatch times;
 
     public MatchingProgram(CommonParts node) {
         this.node = node;
+        times = new TimeWatch(node);
         silences = new SilenceWatch(node.group(), node.replica(), node.proposer());
     }
 
@@ -41,6 +44,9 @@ public final class MatchingProgram implements Program {
     public boolean intercept(CallerSession session, NodeMessage message) {
         if (message instanceof NodeMessage.Append append) {
             silences.onHeard(session, append.stream());
+            if (append.block().count() == 0 && append.leastTimeMs() > 0 && session.scope() == Scope.NODE) {
+                times.onPresumed(append.stream(), append.leastTimeMs());
+            }
         } else if (message instanceof NodeMessage.Fence fence) {
             silences.onHeard(session, fence.stream());
         }
@@ -55,12 +61,15 @@ public final class MatchingProgram implements Program {
     @Override
     public void onLeadChanged() {
         silences.onLeadChanged();
+        times.onLeadChanged();
     }
 
     @Override
     public void lookAtMachine(long nowNs, boolean leading) {
         if (leading) {
-            silences.poll((MatchingMachine) node.adapter().machine(), nowNs);
+            MatchingMachine matching = (MatchingMachine) node.adapter().machine();
+            silences.poll(matching, nowNs);
+            times.poll(matching, nowNs);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.kestrel.node.oms;
 import io.kestrel.node.common.CommonParts;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.stream.SendersTime;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,6 +21,9 @@ final class DeadlineTimes {
     private List<Integer> groups = List.of();
     private long nextListNs;
     private long ledTerm;
+
+    /** Only then can every member read matching's correction. */
+    private boolean hasRules6;
 
     /** For the orders through a place in the stream, the time is at least this far beyond the steady clock's. */
     private static final class Floor {
@@ -57,6 +61,7 @@ final class DeadlineTimes {
             nextListNs = nowNs + LIST_EVERY_NS;
             groups = oms.matchingGroups();
             ledTerm = term;
+            hasRules6 = oms.rules().started() >= 6;
         }
         long ownMs = Math.max(node.proposer().leastTimeMs(), node.proposer().appliedTimeMs());
         // Less one, since the steady clock is rounded down.
@@ -81,8 +86,22 @@ final class DeadlineTimes {
         }
     }
 
+    SendersTime of(int matchingGroup) {
+        return new SendersTime() {
+            @Override
+            public long leastMs() {
+                return timeMs(matchingGroup);
+            }
+
+            @Override
+            public long presumedMs() {
+                return hasRules6 ? Math.max(1, node.proposer().timeMs() + lines[matchingGroup].aheadMs) : 0;
+            }
+        };
+    }
+
     /** Negative until this leader knows. */
-    long timeMs(int matchingGroup) {
+    private long timeMs(int matchingGroup) {
         long ownMs = node.proposer().leastTimeMs();
         if (ownMs == 0 || ledTerm != node.replica().term()) {
             return -1;

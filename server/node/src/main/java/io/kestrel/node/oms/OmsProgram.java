@@ -231,8 +231,7 @@ public final class OmsProgram implements Program {
     }
 
     private Route toMatching(MessageBuffer orders, int group) {
-        return routes.toGroup(orders, "matching-" + group, () -> deadlines.timeMs(group))
-                .apart();
+        return routes.toGroup(orders, "matching-" + group, deadlines.of(group)).apart();
     }
 
     /** A ledger's key releases only what a majority of the ledgers have asked to. */

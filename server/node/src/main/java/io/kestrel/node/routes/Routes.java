@@ -6,6 +6,7 @@ import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.BusAccess;
+import io.kestrel.stream.SendersTime;
 import io.kestrel.stream.apply.MachineAdapter;
 import io.kestrel.stream.apply.Proposer;
 import io.kestrel.stream.buffer.Buffers;
@@ -85,14 +86,14 @@ public final class Routes {
 
     /** A group's commit is durable, so what goes straight to one needs no margin. */
     public Route toGroup(MessageBuffer buffer, String group) {
-        return toGroup(buffer, group, () -> 0);
+        return toGroup(buffer, group, SendersTime.NONE);
     }
 
     /** See {@link Publisher#telling}. */
-    public Route toGroup(MessageBuffer buffer, String group, LongSupplier deadlinesTimeMs) {
+    public Route toGroup(MessageBuffer buffer, String group, SendersTime deadlinesTime) {
         var publisher = new Publisher(platform, buffer, groups.receiverAt(group, buffer.name()), group, proposer, 0)
                 .silentWhileStalled()
-                .telling(deadlinesTimeMs);
+                .telling(deadlinesTime);
         Route route = new Route(buffer, proposer, List.of(publisher));
         if (config().members(group).isEmpty()) {
             undialled.add(route);

@@ -13,10 +13,10 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Streams;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,10 +63,27 @@ class DeadlinesTest {
     @ParameterizedTest
     @CsvSource({"oms-1, -60000", "matching-1, 60000"})
     void evenIfMatchingsClocksAreTheLaterOnes(String where, long aheadMs) {
-        List<Report.Kind> reports = firstOrdersReports(where, aheadMs);
+        assertThat(firstOrdersReports(where, aheadMs)).containsExactly(Report.Kind.ACCEPTED);
+    }
 
-        KnownBug.expectFailure(
-                "ground-2", "[ACCEPTED, CANCELLED]", () -> assertThat(reports).containsExactly(Report.Kind.ACCEPTED));
+    @ParameterizedTest
+    @CsvSource({"oms-1, -60000", "matching-1, 60000", "matching-1, 700"})
+    void aStepInAQuietMarketCostsNoLaterOrder(String where, long aheadMs) {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
+        rest(alice);
+        hostsOf(where).forEach(host -> host.jumpWallClock(aheadMs));
+        floor.world.runFor(3 * World.SECONDS);
+        long atRest = lastReceipt();
+        floor.world.runFor(3 * World.SECONDS);
+        assertThat(lastReceipt()).isEqualTo(atRest);
+
+        rest(alice);
+        floor.world.runFor(World.SECONDS);
+        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(2);
+    }
+
+    private long lastReceipt() {
+        return floor.exchange.wiretap().stream(Streams.receipts(1, 1)).lastId();
     }
 
     private List<Report.Kind> firstOrdersReports(String where, long aheadMs) {

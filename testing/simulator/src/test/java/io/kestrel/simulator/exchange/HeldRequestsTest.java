@@ -1,7 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import io.kestrel.protocol.Outcome;
-import io.kestrel.protocol.Report;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
@@ -12,6 +10,8 @@ import io.kestrel.client.TraderOptions;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
@@ -160,7 +160,9 @@ class HeldRequestsTest {
     private Seat overrun(int poolBytes) {
         floor.limitReadingAhead(poolBytes);
         Seat carol = floor.logOn(
-                FIRST_ACCOUNT + 1, TraderOptions.DEFAULT.withCancelOnDisconnect().withDeadlineMs(0), WATCHED);
+                FIRST_ACCOUNT + 1,
+                TraderOptions.DEFAULT.withCancelOnDisconnect().withDeadlineMs(0),
+                WATCHED);
         carol.order(1, true, GTC);
         floor.await("the order rests", () -> carol.answers.size() == 1);
         hold(1);

@@ -1,6 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import io.kestrel.gateway.text.MemoryPool;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Tuning;
 import io.kestrel.gateway.Gateway;
 import io.kestrel.gateway.session.Sessions;
+import io.kestrel.gateway.text.MemoryPool;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
