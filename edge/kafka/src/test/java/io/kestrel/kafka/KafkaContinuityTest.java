@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.junit.jupiter.api.Test;
+import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Whatever breaks a topic's chain is seen, by an audit and by every publisher. */
@@ -68,6 +69,9 @@ class KafkaContinuityTest extends KafkaScenario {
 
         awaitAlarm(leader, topic + " lacks IDs 101 to 102");
         assertThat(bus.audit(STREAM, TIMEOUT).fault().orElseThrow()).contains("lacks IDs 101 to 102");
+
+        publish(leader, 200);
+        KnownBug.expectFailure("N7", "[previous ID]", () -> assertTopicIsHistoryThrough(200));
     }
 
     @Test

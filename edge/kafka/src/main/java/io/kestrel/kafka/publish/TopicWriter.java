@@ -21,6 +21,9 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.header.Header;
 
 /**
@@ -74,6 +77,12 @@ final class TopicWriter {
             log.onPublisher(producer.id());
             var probe = new Probe(brokers, log);
             Optional<Probe.Tail> last = probe.last(partition, end.offset());
+            if (last.filter(held -> hasOnlyDelayedBatches(probe, partition, held, session)).isPresent()) {
+                Brokers.await(brokers.admin()
+                        .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(end.offset())))
+                        .all());
+                throw new ProducerFencedException(name + " had only a delayed batch, which has been deleted");
+            }
             long tailOffset = last.map(Probe.Tail::offset).orElseGet(() -> probe.startOffset(partition));
             probe.sequel(partition, tailOffset, end.offset()).ifPresent(this::moveTo);
             Probe.Tail tail = last.orElseGet(() -> tailOfEmpty(probe, partition, session.trimmed()));
@@ -108,6 +117,23 @@ final class TopicWriter {
                 }
             });
         }
+    }
+
+    /** Whether the topic has lost everything and then taken batches out of place, and this sender can write it again from its start. */
+    private static boolean hasOnlyDelayedBatches(Probe probe, TopicPartition partition, Probe.Tail tail, Publication session) {
+        TopicName name = TopicName.of(partition.topic());
+        long startId = session.trimmed().id();
+        // Readers take a deletion from a sequel to mean that its forerunners have gone too.
+        if (name.isSequel()
+                || startId != name.firstId() - 1
+                || tail.epoch().filter(epoch -> epoch.life() == session.epoch().life()).isEmpty()
+                || probe.startOffset(partition) > 0
+                || probe.first(partition, 0, tail.offset() + 1).orElseThrow().after().id() <= startId) {
+            return false;
+        }
+        var anyPlaced = new AtomicBoolean();
+        probe.scanOwn(partition, 0, tail.offset() + 1, false, own -> anyPlaced.getAndSet(true));
+        return !anyPlaced.get();
     }
 
     /** If a fence has found the topic behind its sender's trim point, tells that point once. For any thread. */

@@ -1,6 +1,5 @@
 package io.kestrel.kafka.publish;
 
-import static io.kestrel.testkit.KnownBug.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -188,7 +187,7 @@ class KafkaStaleBrokerTest extends KafkaScenario {
 
     /** A broker refuses a batch by its age on its own clock, so an hour's longer limit stands for a clock that is set back by an hour. */
     @Test
-    void aDelayedBatchThatAClockWhichWentBackLetsInRaisesAnAlarm() throws IOException {
+    void aDelayedBatchThatAClockWhichWentBackLetsIntoAnEmptiedTopicIsDeleted() throws IOException {
         String limit = Long.toString(Appender.LIFETIME_MS + Duration.ofHours(1).toMillis());
         set(topic, LIFETIME, limit);
         haveStaleLead(topic);
@@ -204,8 +203,10 @@ class KafkaStaleBrokerTest extends KafkaScenario {
         assertThat(batch.deliver()).isTrue();
 
         Leader next = leader(2);
-        await(() -> next.alarms().toString().contains("lacks IDs 1 to 200"), next.alarms()::toString);
-        expectFailure("N7", "[previous ID]", () -> assertTopicIsHistoryThrough(0));
+        publish(next, 400);
+        assertTopicIsHistoryThrough(400);
+        readThrough(bus.read(STREAM, Chain.after(0)), 0, 400);
+        assertThat(bus.audit(STREAM, TIMEOUT).fault()).isEmpty();
     }
 
     @Test
