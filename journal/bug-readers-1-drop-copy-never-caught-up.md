@@ -10,6 +10,9 @@
 
 **Test.** `TraderPortTest.aDropCopyGetsAnotherSnapshotOnlyForALossThatTheFirstDoesNotInclude`.
 
-**Cost.** None. A reader whose statuses take longer than reports are kept at all loses reports that the snapshot lacks, so it is still told again each time.
+**Cost.** None.
+
+**Open.** A reader whose statuses take longer than reports are kept at all loses reports that the snapshot lacks, so it is still told again each time, and gets no report. Sending kept reports before the statuses would fix that, but the manual promises the other order.
+`TraderPortTest.aDropCopyWhoseStatusesOutlast...` is expected to fail.
 
 **Not chosen.** Passing over every gap below the snapshot would leave an order open whose New was replayed and whose cancel was trimmed. Going on from the second snapshot would skip kept fills, which was fix-2.

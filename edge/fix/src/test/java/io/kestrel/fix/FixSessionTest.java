@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each request has one outcome, and the firm is told it, whatever becomes of its connections. */
@@ -510,6 +511,25 @@ class FixSessionTest {
 
         assertAre(firm.read("8r"), "150=5 11=a2 41=a", "150=4 11=bx 41=b", "35=r 11=m");
         assertAre(firm.send("G", "55=I1 54=1 40=2 44=1 38=5 11=a3 41=a2").read("9"));
+    }
+
+    @Test
+    void requestsThatAreStillPendingAfterLostReportsAreTreatedAsPending() throws Exception {
+        firm.logOn(RESET).buy("11=a").read("");
+        firm.answer(ACCEPTED);
+        firm.send("G", "55=I1 54=1 40=2 44=1 38=6 11=a2 41=a").buy("11=b").read("");
+        firm.lastRequest = 3;
+        firm.keeper.onApplied(3);
+        firm.conversation().onReportsLost();
+        var open = List.of(new OmsReply.Order(1, 1, true, 1, 1, 0, 0), new OmsReply.Order(3, 1, true, 1, 1, 0, 0));
+        firm.conversation()
+                .onSnapshot(new TraderMessage.Snapshot(3, ++firm.lastReport, 0, open, List.of(), false, List.of()));
+
+        String status = firm.read("8").get(1).get(39);
+        var rejections = firm.send("G", "55=I1 54=1 40=2 44=1 38=5 11=a3 41=a").read("9");
+
+        KnownBug.expectFailure("doors-12", "but was: \"0\"", () -> assertThat(status).isEqualTo("A"));
+        KnownBug.expectFailure("doors-12", "not to be empty", () -> assertThat(rejections).isNotEmpty());
     }
 
     private static Report reportOf(Report.Kind kind, long request, long cause) {

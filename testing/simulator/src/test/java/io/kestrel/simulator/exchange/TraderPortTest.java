@@ -27,6 +27,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway's session does for a format that, as FIX does, keeps its own state and holds reports back. */
@@ -113,6 +114,28 @@ class TraderPortTest {
                 .filteredOn(TraderMessage.ReportsLost.class::isInstance)
                 .hasSize(snapshots);
         assertThat(port.reports).containsExactly(Report.Kind.ACCEPTED, Report.Kind.CANCELLED);
+    }
+
+    @Test
+    void aDropCopyWhoseStatusesOutlastTheKeptReportsGetsSomeReport() {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
+        alice.order(1, false, GTC);
+        trimReports();
+        port.replaysAll = true;
+        port.stallsAtSnapshot = true;
+        logOn(Scope.WATCH).sendReportsAfter(ReportCursor.START);
+
+        for (int part = 0; part < 4; part++) {
+            floor.await("a part of a snapshot", () -> port.queuedBytes > 0);
+            alice.order(1, true, IOC);
+            trimReports();
+            alice.order(1, true, IOC);
+            floor.world.runFor(200 * World.MILLIS);
+            port.queuedBytes = 0;
+        }
+        floor.world.runFor(World.SECONDS);
+
+        KnownBug.expectFailure("readers-1", "not to be empty", () -> assertThat(port.reports).isNotEmpty());
     }
 
     @ParameterizedTest
