@@ -14,6 +14,6 @@
 
 **Cost.** After each lossy restore, trades, candles and tickers fail until the record has been read again.
 
-**Limit.** A group notes nothing unless it has rules 6 when it is restored. So undone trades still count if the backup is of 0.5.0, or is older than the taker's group.
+**Limit.** A group that is restored with older rules, or from nothing, notes its loss when rules 6 start (`LostResultsTest`). If it has settled a result by then, as after a restore by 0.5.0, nothing knows any more where the backup ended.
 
 **Test.** `ApiTest.theMarketsHistoryForgetsTheTradesAndBustsThatARestoreUndid`.

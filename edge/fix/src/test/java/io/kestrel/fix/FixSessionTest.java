@@ -13,6 +13,7 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Restores;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.testkit.KnownBug;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each request has one outcome, and the firm is told it, whatever becomes of its connections. */
@@ -528,8 +528,10 @@ class FixSessionTest {
         String status = firm.read("8").get(1).get(39);
         var rejections = firm.send("G", "55=I1 54=1 40=2 44=1 38=5 11=a3 41=a").read("9");
 
-        KnownBug.expectFailure("doors-12", "but was: \"0\"", () -> assertThat(status).isEqualTo("A"));
-        KnownBug.expectFailure("doors-12", "not to be empty", () -> assertThat(rejections).isNotEmpty());
+        KnownBug.expectFailure(
+                "doors-12", "but was: \"0\"", () -> assertThat(status).isEqualTo("A"));
+        KnownBug.expectFailure(
+                "doors-12", "not to be empty", () -> assertThat(rejections).isNotEmpty());
     }
 
     private static Report reportOf(Report.Kind kind, long request, long cause) {

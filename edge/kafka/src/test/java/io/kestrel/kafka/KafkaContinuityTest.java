@@ -6,6 +6,7 @@ import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.kafka.publish.Stranger;
 import io.kestrel.kafka.topic.TopicAudit;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.testkit.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.junit.jupiter.api.Test;
-import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Whatever breaks a topic's chain is seen, by an audit and by every publisher. */

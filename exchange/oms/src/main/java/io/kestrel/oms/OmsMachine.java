@@ -458,6 +458,8 @@ public final class OmsMachine implements Machine {
         }
         if (before < 6 && version >= 6) {
             sessions.brokers.startRules6(timeMs);
+            // The backup may have had older rules, or not this group.
+            noteLostResults();
             matching.settings.startRules6(
                     before, state.venue.matchingGroups().stream().anyMatch(each -> settledThrough(each) > 0));
         }

@@ -14,16 +14,16 @@ import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import io.kestrel.stream.Bookmarks;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.header.Header;
 
 /**
@@ -77,7 +77,8 @@ final class TopicWriter {
             log.onPublisher(producer.id());
             var probe = new Probe(brokers, log);
             Optional<Probe.Tail> last = probe.last(partition, end.offset());
-            if (last.filter(held -> hasOnlyDelayedBatches(probe, partition, held, session)).isPresent()) {
+            if (last.filter(held -> hasOnlyDelayedBatches(probe, partition, held, session))
+                    .isPresent()) {
                 Brokers.await(brokers.admin()
                         .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(end.offset())))
                         .all());
@@ -120,15 +121,22 @@ final class TopicWriter {
     }
 
     /** Whether the topic has lost everything and then taken batches out of place, and this sender can write it again from its start. */
-    private static boolean hasOnlyDelayedBatches(Probe probe, TopicPartition partition, Probe.Tail tail, Publication session) {
+    private static boolean hasOnlyDelayedBatches(
+            Probe probe, TopicPartition partition, Probe.Tail tail, Publication session) {
         TopicName name = TopicName.of(partition.topic());
         long startId = session.trimmed().id();
         // Readers take a deletion from a sequel to mean that its forerunners have gone too.
         if (name.isSequel()
                 || startId != name.firstId() - 1
-                || tail.epoch().filter(epoch -> epoch.life() == session.epoch().life()).isEmpty()
+                || tail.epoch()
+                        .filter(epoch -> epoch.life() == session.epoch().life())
+                        .isEmpty()
                 || probe.startOffset(partition) > 0
-                || probe.first(partition, 0, tail.offset() + 1).orElseThrow().after().id() <= startId) {
+                || probe.first(partition, 0, tail.offset() + 1)
+                                .orElseThrow()
+                                .after()
+                                .id()
+                        <= startId) {
             return false;
         }
         var anyPlaced = new AtomicBoolean();

@@ -22,12 +22,12 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway's session does for a format that, as FIX does, keeps its own state and holds reports back. */
@@ -135,7 +135,8 @@ class TraderPortTest {
         }
         floor.world.runFor(World.SECONDS);
 
-        KnownBug.expectFailure("readers-1", "not to be empty", () -> assertThat(port.reports).isNotEmpty());
+        KnownBug.expectFailure(
+                "readers-1", "not to be empty", () -> assertThat(port.reports).isNotEmpty());
     }
 
     @ParameterizedTest
