@@ -29,6 +29,15 @@ It is local, so no format or rule changes. A weighted sum would also catch two f
 
 A query takes one more round trip within its group, or two if its answer is changing. Followers spend as much on queries as the leader, and a query is at most 4 KiB. Each write of state also reads the old value.
 
+Three alternating pairs on a busy host with 32 cores showed no cost to orders above the noise, which was large. Every answer was right.
+
+| | Before | After |
+| --- | --- | --- |
+| `bench-book --resting 1000000 --requests 3000000`, million/s | 2.9, 3.8, 4.3 | 4.6, 4.5, 4.2 |
+| `bench --warm-up 3 --seconds 16`: a trade's p50, ms | 27, 30, 19 | 17, 11, 93 |
+| Its longest bus silence, ms | 61, 72, 55 | 56, 28, 87 |
+| Core-seconds that the host withheld | 36, 86, 17 | 77, 11, 154 |
+
 `status`, a refusal before the log and the remembered answer to a repeated command are still read from one replica. The bus's consumers are on the heap, where the full digest covers them ten times a second.
 No check can cover a bit that flips in a buffer after the last comparison, so ECC memory is still needed.
 

@@ -67,8 +67,9 @@ public sealed interface OmsCall {
     @Tag(3)
     record Tick(@Since(4) long gateway, @Since(4) List<Departure> departures) implements OmsCall {
         public static final int MAX_DEPARTURES = 100;
+        public static final long EVERY_MS = 250;
 
-        /** Rules 6: from a leader that cannot commit, and so cannot expect any gateway to renew. */
+        /** Rules 6: from a leader that cannot commit, and so cannot expect any gateway to renew. It excuses {@link #EVERY_MS}. */
         public static final long EVERY_GATEWAY = -1;
 
         public Tick() {

@@ -6,6 +6,7 @@ import io.kestrel.simulator.exchange.FlippedBitTest;
 import io.kestrel.simulator.exchange.SecondFollowerTest;
 import io.kestrel.simulator.exchange.SlicedEntryTest;
 import io.kestrel.simulator.exchange.SlowLinksTest;
+import io.kestrel.simulator.exchange.StalledCommitsTest;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -286,6 +287,16 @@ enum PlantedBug {
             "notice.poll(nowNs);",
             "",
             () -> new MembersTest().aBusThatGoesBackAloneElectsNobody(false)),
+    PREVIOUS_RELEASE_ASKED_FOR_A_ROLL(
+            "node/common/RollSurvey",
+            "known() < SINCE_RULES",
+            "known() < 0",
+            () -> new MembersTest().aRebootedGroupDoesNotWaitForOneThatHasYetToBeUpgraded()),
+    STALL_RENEWS_EVERY_LEASE(
+            "oms/sessions/Leases",
+            "+ millis",
+            "+ Submission.LEASE_MS",
+            () -> new StalledCommitsTest().stallsThatKeepReturningDoNotKeepADeadGatewaysLease()),
     JOINER_COMMITS_ITS_OWN_ADDITION(
             "replication/log/Membership",
             "commitIndex >= joinedAt ||",

@@ -65,11 +65,11 @@ public final class Leases {
     }
 
     /** A lease that has run out stays so. */
-    void renewAll() {
+    void extendAll(long millis) {
         long clockMs = fields.get(CLOCK_MS);
         for (int at = 0; at < count(); at++) {
             if (deadlinesMs.get(at) > clockMs) {
-                deadlinesMs.set(at, clockMs + Submission.LEASE_MS);
+                deadlinesMs.set(at, Math.min(deadlinesMs.get(at) + millis, clockMs + Submission.LEASE_MS));
             }
         }
     }

@@ -89,7 +89,7 @@ public final class Logins {
     /** Takes what a gateway has sent past its batches. A session that has nothing to cancel keeps its place in those. */
     public void onTick(OmsCall.Tick tick) {
         if (tick.gateway() == OmsCall.Tick.EVERY_GATEWAY && state.venue.hasRules6()) {
-            leases.renewAll();
+            leases.extendAll(OmsCall.Tick.EVERY_MS);
         } else if (tick.gateway() != 0) {
             leases.renew(tick.gateway());
         }

@@ -5,6 +5,7 @@ import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.raft.Lag;
 import io.kestrel.replication.raft.Vetting;
@@ -124,15 +125,27 @@ public final class RollSurvey {
                         members -> 2 * members.stream().filter(intact::contains).count() > members.size());
     }
 
+    /** Groups start their rules one by one. A node of an earlier release cannot say, and must not hold up an upgraded group. */
     private void ask(Member member) {
-        survey.ask(member, call -> new NodeMessage.GetRoll(call, group, generation), body -> {
-            Answer answer = Answer.CODEC.decode(body);
-            vetting.onProof(answer.roll());
-            answered.add(member);
-            if (!answer.lostData()) {
-                intact.add(member);
-                enough = hasMostOfAGroup();
+        survey.ask(member, NodeMessage.GetRules::new, rules -> {
+            if (Rules.CODEC.decode(rules).known() < SINCE_RULES) {
+                onAnswer(member, new Answer(Lineage.NONE, false));
+            } else {
+                survey.ask(
+                        member,
+                        call -> new NodeMessage.GetRoll(call, group, generation),
+                        reply -> onAnswer(member, Answer.CODEC.decode(reply)));
             }
         });
+    }
+
+    private void onAnswer(Member member, Answer answer) {
+
+        vetting.onProof(answer.roll());
+        answered.add(member);
+        if (!answer.lostData()) {
+            intact.add(member);
+            enough = hasMostOfAGroup();
+        }
     }
 }

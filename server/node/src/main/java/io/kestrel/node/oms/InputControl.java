@@ -19,7 +19,7 @@ import java.util.Map;
  */
 final class InputControl {
     private static final long EVERY_NS = 50_000_000;
-    private static final long TICK_NS = 250_000_000;
+    private static final long TICK_NS = OmsCall.Tick.EVERY_MS * 1_000_000;
 
     /** How long the new leader of a full venue lets requests wait, in case it hears that there is room again. */
     private static final long HEARING_NS = 1_000_000_000;
@@ -142,7 +142,8 @@ final class InputControl {
 
     private void tick(OmsMachine oms, long renewed, long nowNs) {
         if (nowNs - nextTickNs >= 0 && oms.needsTicks()) {
-            nextTickNs = nowNs + TICK_NS;
+            // Those of a stall must add up to its length, so late ones are made up for.
+            nextTickNs = nowNs + TICK_NS - (renewed == 0 ? 0 : Math.min(nowNs - nextTickNs, 4 * TICK_NS));
             propose(new OmsCall.Tick(renewed, List.of()));
         }
     }

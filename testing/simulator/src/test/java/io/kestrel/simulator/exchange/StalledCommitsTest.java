@@ -10,11 +10,33 @@ import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Order management keeps its leader, and commits nothing for longer than a gateway's lease. */
-class StalledCommitsTest {
+public class StalledCommitsTest {
+    @Test
+    public void stallsThatKeepReturningDoNotKeepADeadGatewaysLease() {
+        TradingFloor floor = new TradingFloor();
+        Seat quoter = floor.logOn(FIRST_ACCOUNT, TraderOptions.DEFAULT.withCancelOnDisconnect(), WATCHED);
+        quoter.order(1, true, TimeInForce.GTC);
+        floor.await("it rests", () -> quoter.session.unanswered() == 0);
+        floor.gatewayHost.crash();
+
+        for (int round = 0; round < 3; round++) {
+            for (boolean stuck : List.of(true, false)) {
+                floor.exchange
+                        .group("oms-1")
+                        .hosts()
+                        .forEach(host -> host.disk().setStuck(stuck));
+                floor.world.runFor(1_500 * World.MILLIS);
+            }
+        }
+
+        assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aGatewayWithAFullWindowLosesItsLeaseOnlyIfItDies(boolean dies) {
