@@ -8,4 +8,7 @@ Found by a model that tested the operator's tools. 0.5.0 admitted it.
 
 With several groups, the survivor [goes on after the lost messages](survivor-goes-on-after-directives.md). So does a survivor of `oms-2` that lacks only what it was told of them.
 
+**Still open.** With several order-management groups, a survivor of *matching* that lacks only a setting is refused. No fix was tried. It would have to go on after sequences and receipts that it never wrote.
+`LostDirectivesTest.soIsASurvivorOfMatching*` is expected to fail.
+
 **Tests.** `LostSettingsTest.aSoleGroupsSurvivorCanDoWithoutItsLastSettings`, `soCanASurvivorOfTheFirstOfTwoGroups` and `aSurvivorOfTheSecond*`; `LostDirectivesTest`.

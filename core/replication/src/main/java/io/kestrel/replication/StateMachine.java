@@ -54,7 +54,7 @@ public interface StateMachine {
     default void releaseAllBut(int deliveries) {}
 
     /** How far an answer goes, for a query that replicas in one state may cut short at different places. */
-    default int extentOf(DirectBuffer answer) {
+    default int extentOf(DirectBuffer query, DirectBuffer answer) {
         return 0;
     }
 

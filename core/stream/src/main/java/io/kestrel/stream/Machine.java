@@ -101,7 +101,7 @@ public interface Machine {
     DirectBuffer onQuery(DirectBuffer body);
 
     /** How far a reply goes, if that depends on more than the replicated state. */
-    default int extentOf(DirectBuffer reply) {
+    default int extentOf(DirectBuffer body, DirectBuffer reply) {
         return 0;
     }
 

@@ -442,13 +442,19 @@ public final class MatchingMachine implements Machine {
 
     /** Where a page ends depends on which sums this replica has cached. The side's end counts as one more level. */
     @Override
-    public int extentOf(DirectBuffer reply) {
+    public int extentOf(DirectBuffer body, DirectBuffer reply) {
+        if (!BookCall.isOne(body)) {
+            return 0;
+        }
         BookCall.Page page = BookCall.Page.CODEC.decode(reply);
         return page.levels().size() + (page.more() ? 0 : 1);
     }
 
     @Override
     public DirectBuffer onQueryAgain(DirectBuffer body, int extent) {
+        if (!BookCall.isOne(body)) {
+            return onQuery(body);
+        }
         BookCall.GetLevels levels = (BookCall.GetLevels) BookCall.CODEC.decode(body);
         return BookCall.Page.CODEC.encode(ticker.levels(levels, extent, standingOf(levels.instrument())));
     }

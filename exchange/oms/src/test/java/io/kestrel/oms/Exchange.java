@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 
 /** Order-management groups wired to real matching groups. Nothing moves between them until a test moves it. */
 public final class Exchange {
@@ -177,10 +178,13 @@ public final class Exchange {
     }
 
     List<LostExchange> judge(LostExchange.Span span) {
-        return LostExchange.Verdict.CODEC
-                .decode(matcher(span.matchingGroup())
-                        .onQuery(MatchingCall.CODEC.encode(new MatchingCall.CanDoWithout(span))))
-                .dispensable();
+        MatchingMachine matcher = matcher(span.matchingGroup());
+        DirectBuffer query = MatchingCall.CODEC.encode(new MatchingCall.CanDoWithout(span));
+        DirectBuffer reply = matcher.onQuery(query);
+        assertThat(matcher.onQueryAgain(query, matcher.extentOf(query, reply)))
+                .as("a follower's answer")
+                .isEqualTo(reply);
+        return LostExchange.Verdict.CODEC.decode(reply).dispensable();
     }
 
     public void drain() {

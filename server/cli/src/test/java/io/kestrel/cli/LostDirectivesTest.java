@@ -6,6 +6,7 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,6 +58,22 @@ class LostDirectivesTest {
 
             disks.startOn("oms-1-a", first);
             local.run("force-admission --accept-data-loss oms-1-a").failedWith(1, "orders-1-1: IDs");
+        }
+    }
+
+    @Test
+    void soIsASurvivorOfMatchingThatLacksOnlyASetting() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
+            Disks disks = new Disks(local, dir);
+            Path stale = disks.copyOf("matching-1-a");
+            local.ok("fees --maker-bps 10 --taker-bps 20");
+            local.awaitStatus(
+                    "the setting to be trimmed",
+                    status -> status.stream("orders-1-1")
+                            .filter(stream -> stream.trimmedId() == stream.lastId())
+                            .isPresent());
+
+            KnownBug.expectFailure("admin-3", "lacks committed entries", () -> disks.force("matching-1-a", stale));
         }
     }
 

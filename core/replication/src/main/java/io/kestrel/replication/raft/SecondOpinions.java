@@ -83,7 +83,7 @@ final class SecondOpinions {
             done.accept(answer, index);
             return;
         }
-        Round round = new Round(new Query(query, wanted, done), index, machine.extentOf(answer));
+        Round round = new Round(new Query(query, wanted, done), index, machine.extentOf(query, answer));
         round.setAnswer(answer, applier.finishedIndex() == index ? index : MIDWAY);
         begin(round);
     }

@@ -234,8 +234,8 @@ public final class MachineAdapter implements StateMachine {
     }
 
     @Override
-    public int extentOf(DirectBuffer answer) {
-        return state.machine.extentOf(answer);
+    public int extentOf(DirectBuffer query, DirectBuffer answer) {
+        return state.machine.extentOf(query, answer);
     }
 
     @Override

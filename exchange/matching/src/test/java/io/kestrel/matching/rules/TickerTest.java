@@ -134,7 +134,7 @@ class TickerTest {
             follower.apply(follower.machine, bids);
             plainPagesAgree.add(follower.machine.onQuery(query).equals(page));
 
-            assertThat(follower.machine.onQueryAgain(query, venue.machine.extentOf(page)))
+            assertThat(follower.machine.onQueryAgain(query, venue.machine.extentOf(query, page)))
                     .isEqualTo(page);
             follower.machine.discard();
             book.endPage(BookCall.Page.CODEC.decode(page));
