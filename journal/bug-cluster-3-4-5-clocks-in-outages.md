@@ -17,6 +17,10 @@ Matching was down for 15 s, and two members returned, one of them 25 s slow. A f
 It counts only if it is later than the log's, so a sender that has itself returned with a slow clock drags nothing back.
 
 **Left.** If all of matching's running clocks are slow, expiries go by them, as do the trades' dates. If order management's time is ahead while matching has one fast clock and a member away, the fast clock can now win.
+`anOrderHasExpiredAlthoughMatchingReturnsWithBothClocksSlow` shows the first as an expected failure.
+
+Wall clocks cannot settle it: slow clocks at matching look just like fast ones at order management. Refusing orders while the two differ would let one wrong clock stop a venue of single replicas.
+One option is left, and has not been built: expire orders by the time of matching's last receipt, run on by order management's steady clocks. It needs a second time in each block, and must not outlive a correction of clocks that were ahead.
 
 ## A late order traded after both groups were set back (cluster-4)
 

@@ -428,7 +428,7 @@ final class Engine {
             LocalDateTime sent = header.getUtcTimeStamp(SendingTime.FIELD);
             if (receivedMs - epochMs(sent) > HALF_MOST_AGE_MS) {
                 header.setUtcTimeStamp(
-                        SendingTime.FIELD, sent.plus(Duration.ofMillis(receivedMs - waitingSinceMs)), true);
+                        SendingTime.FIELD, sent.plus(Duration.ofMillis(receivedMs - waits.arrivedMs())), true);
             }
         } catch (FieldNotFound | FieldException malformed) {
             // The library rejects it.

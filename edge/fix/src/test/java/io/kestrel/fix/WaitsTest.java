@@ -29,6 +29,25 @@ class WaitsTest {
         }
     }
 
+    /** The gateway takes a message each millisecond, and the socket runs empty after each window. */
+    @Test
+    void aPileThatComesAWindowAtATimeIsAsOldAsItsSending() {
+        for (long nowMs = 1_001; nowMs < 19_000; nowMs++) {
+            assertThat(waits.sinceMs(1_001, nowMs - nowMs % 500, nowMs)).isBetween(1_000L, 1_010L);
+        }
+
+        assertThat(waits.sinceMs(19_011, 19_010, 19_011)).isEqualTo(19_010);
+    }
+
+    @Test
+    void aClockThatIsSetBackAgesNothingWhileNothingWaits() {
+        waits.sinceMs(100_001, 100_000, 100_001);
+
+        for (long nowMs = 100_011; nowMs < 100_900; nowMs += 10) {
+            assertThat(waits.sinceMs(nowMs - 60_000, nowMs - 1, nowMs)).isEqualTo(nowMs - 1);
+        }
+    }
+
     @Test
     void wholeSecondsMakeNoMessageOfABacklogYounger() {
         waits.sinceMs(1_000, 1_990, 2_700);

@@ -14,7 +14,9 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +32,22 @@ class ClocksInOutagesTest {
     @ParameterizedTest
     @ValueSource(longs = {-15_000, -9_900})
     void anOrderHasExpiredAlthoughMatchingReturnsWithOneSlowClockOfTwo(long stepMs) {
+        buyAfterAnExpiryInAnOutage(stepMs, 1);
+
+        assertThat(alice.reports).doesNotContain(Report.Kind.FILL).contains(Report.Kind.CANCELLED);
+    }
+
+    @Test
+    void anOrderHasExpiredAlthoughMatchingReturnsWithBothClocksSlow() {
+        buyAfterAnExpiryInAnOutage(-15_000, 2);
+
+        KnownBug.expectFailure(
+                "cluster-3",
+                "it traded",
+                () -> assertThat(alice.reports).as("it traded").doesNotContain(Report.Kind.FILL));
+    }
+
+    private void buyAfterAnExpiryInAnOutage(long stepMs, int clocks) {
         Request sell = TradingFloor.request(false, GTC);
         sell.expiryMs = floor.desk.epochMillis() + 4_000;
         alice.session.send(sell);
@@ -38,12 +56,10 @@ class ClocksInOutagesTest {
         floor.world.runFor(10 * World.SECONDS);
 
         bob.order(1, true, IOC);
-        matching.get(0).jumpWallClock(stepMs);
+        matching.subList(0, clocks).forEach(host -> host.jumpWallClock(stepMs));
         matching.subList(0, 2).forEach(SimHost::start);
         floor.await("the buy is answered", () -> bob.answers.size() == 1);
         floor.world.runFor(World.SECONDS);
-
-        assertThat(alice.reports).doesNotContain(Report.Kind.FILL).contains(Report.Kind.CANCELLED);
     }
 
     @ParameterizedTest
