@@ -4,8 +4,10 @@ Found by a model that tested the operator's tools. A withdrawal was confirmed wh
 
 **Cause.** The keeper posts from its own copy, so its ledger can have more of a lost generation than any ledger that serves. Statements ask only those that serve.
 
-**Fix.** The serving site's ledgers decide where a lost generation ends. Once the keeper's copy of the new generation can be promoted, it compares each jump with theirs. Rows that none of them has move to CSV files in its folder.
-Until it has done so, it is not current, and a switchover is refused. It must not do so sooner, since a promotion of the old copy needs those rows.
+**Open.** In "Name unpublished changes in a restore, and keep undone rows out of the standby's ledger", the keeper moved rows that no serving ledger had to CSV files. A model that tested this (vault-3) lost the serving site's disks after a day had ended.
+The keeper then took the last copy of that day out of its ledger, and the day's closing balances changed for good. That is worse than two more lines, so it was reverted. The wrong guess was that no statement had been given with rows that the serving ledgers lack.
+
+**To try.** The restore gives the standby's rows to the serving ledgers before they start.
 
 | Other option | Why not |
 | --- | --- |
@@ -14,6 +16,4 @@ Until it has done so, it is not current, and a switchover is refused. It must no
 | The restore takes the rows from order management's folders | They are usually what has been lost |
 | The keeper only raises an alarm | Somebody would have to empty its ledger, and it would copy the whole record again |
 
-**Cost.** The undone rows are no longer in a database. A promotion within the moment between the copy's completion and the comparison still keeps them, as does one while a serving ledger that may have them has been silent since.
-
-**Test.** `UnpostedEntriesTest`.
+**Test.** An expected failure in `UnpostedEntriesTest`.

@@ -12,7 +12,7 @@ import java.io.InputStream;
 import java.sql.SQLException;
 import java.util.List;
 
-/** Writes one stream straight to a stopped ledger's database, for a restore. Only {@link #giveUp} takes a sound row away. */
+/** Writes one stream straight to a stopped ledger's database, for a restore. It never takes a sound row away. */
 public final class Backfill implements AutoCloseable {
     private final Tables tables;
     private final String stream;
@@ -51,19 +51,6 @@ public final class Backfill implements AutoCloseable {
     public void passOver(Gap gap) throws SQLException {
         skipTo(gap.to(), gap.cause());
         tables.in(stream, posted -> posted.excuse(gap));
-    }
-
-    public List<Gap> gaps() throws SQLException {
-        return tables.in(stream, PostedStream::gaps);
-    }
-
-    public Piece read(long afterId) throws SQLException {
-        return tables.in(stream, posted -> posted.read(afterId));
-    }
-
-    /** Puts a gap, which must end by the cursor, in place of the rows that it covers. */
-    public void giveUp(Gap gap) throws SQLException {
-        tables.in(stream, posted -> posted.giveUp(gap));
     }
 
     /** Records a gap up to this position, unless the cursor is there already. */

@@ -37,15 +37,6 @@ record Marks(Connection connection, String table, int omsGroup) {
                 Sql.checksum(mark));
     }
 
-    void remove(long afterId, long lastId) throws SQLException {
-        Sql.update(
-                connection,
-                "DELETE FROM " + table + " WHERE oms_group = ? AND id > ? AND id <= ?",
-                omsGroup,
-                afterId,
-                lastId);
-    }
-
     Optional<Position> atOrBefore(long id) throws SQLException {
         return first("id <= ? ORDER BY id DESC", id);
     }

@@ -146,15 +146,6 @@ public final class PostedStream {
         return true;
     }
 
-    /** Puts a gap, which must end by the cursor, in place of all that it covers. Returns how many rows went. */
-    int giveUp(Gap gap) throws SQLException {
-        int deleted = delete(gap.from().id(), gap.to().id());
-        marks.remove(gap.from().id(), gap.to().id());
-        gaps.remove(gap.from(), gap.to());
-        gaps.add(gap);
-        return deleted;
-    }
-
     /** See {@link Gaps#excuse}. */
     boolean excuse(Gap known) throws SQLException {
         // SQLite waits for another writer only if the transaction has not yet read.

@@ -12,7 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** One stream's messages, saved for an operator. */
-public final class CsvFile implements Closeable {
+final class CsvFile implements Closeable {
     private final Path file;
     private final StreamCsv csv;
     private final BufferedWriter out;
@@ -29,7 +29,7 @@ public final class CsvFile implements Closeable {
     }
 
     /** For messages that may since have been trimmed from where an earlier run found them. */
-    public static CsvFile besideEarlierOnes(Path folder, String stream) throws IOException {
+    static CsvFile besideEarlierOnes(Path folder, String stream) throws IOException {
         String name = stream;
         for (int run = 2; Files.exists(folder.resolve(name + ".csv")); run++) {
             name = stream + "." + run;
@@ -37,7 +37,7 @@ public final class CsvFile implements Closeable {
         return new CsvFile(folder, stream, name);
     }
 
-    public void add(Block block) {
+    void add(Block block) {
         try {
             out.append(csv.rows(block.after().id(), block.messages(), block.count()));
         } catch (IOException e) {

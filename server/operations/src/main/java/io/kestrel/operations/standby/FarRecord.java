@@ -46,7 +46,6 @@ final class FarRecord implements Closeable {
     private final Map<String, Backfill> tables = new TreeMap<>();
     private final Map<String, Recorder> recorders = new TreeMap<>();
     private final Map<String, Stretches> sources = new HashMap<>();
-    private boolean reconciled;
     private long syncedNs = System.nanoTime();
 
     FarRecord(Copy copy, NodeConfig ledger, String cluster, List<LedgerClient> ledgers) {
@@ -98,54 +97,6 @@ final class FarRecord implements Closeable {
             }
         }
         return more;
-    }
-
-    /**
-     * The ledger may have more of a generation that a restore has ended than any of the serving site's. Statements have been given
-     * without those rows, and must not change, so they move to CSV files in {@code folder}. Call it only once no copy of that generation
-     * can be promoted. It does nothing after its first success.
-     */
-    void reconcile(Path folder) throws IOException, SQLException {
-        for (String stream : reconciled ? Set.<String>of() : tables.keySet()) {
-            for (Gap own : table(stream).gaps()) {
-                if (own.isJump()
-                        && own.from().id() > 0
-                        && history.read(stream, own.from().id() - 1) instanceof Piece.Missing theirs
-                        && theirs.gap().cause() == Gap.Cause.RESTORE
-                        && theirs.gap().to().id() == own.to().id()) {
-                    if (!theirs.unanswered().isEmpty()) {
-                        throw new KestrelException(
-                                "it waits for a ledger that may have more of " + stream + ": " + theirs.unanswered());
-                    }
-                    giveUp(stream, theirs.gap(), folder);
-                }
-            }
-        }
-        reconciled = true;
-    }
-
-    private void giveUp(String stream, Gap theirs, Path folder) throws IOException, SQLException {
-        // That is one ledger's gap, and another may have its first rows.
-        Position from = theirs.from();
-        while (history.read(stream, from.id()) instanceof Piece.Held held) {
-            from = held.block().last();
-        }
-        try (CsvFile file = CsvFile.besideEarlierOnes(folder, stream)) {
-            for (long id = from.id(); id < theirs.to().id(); ) {
-                Piece own = table(stream).read(id);
-                if (own instanceof Piece.Held held) {
-                    file.add(held.block());
-                    id = held.block().last().id();
-                } else {
-                    id = own instanceof Piece.Missing missing
-                            ? missing.gap().to().id()
-                            : theirs.to().id();
-                }
-            }
-        }
-        DurableFiles.sync(folder);
-        DurableFiles.sync(requireNonNull(folder.getParent()));
-        table(stream).giveUp(new Gap(from, theirs.to(), Gap.Cause.RESTORE));
     }
 
     /** Says why the ledger and the copy together do not make the whole record up to the cut, or nothing. */

@@ -287,9 +287,6 @@ public final class Keeper {
                     () -> {
                         try {
                             boolean more = record.step();
-                            if (promotable) {
-                                record.reconcile(folder.keeper().dataDir().resolve("given-up"));
-                            }
                             recordsFlaw = record.flaw();
                             LockSupport.parkNanos(more ? 0 : RECORD_REST_NS);
                         } catch (IOException | SQLException | KestrelException e) {
