@@ -8,7 +8,7 @@ Listed by a model that read the journal. `switchover` stopped the old ledgers fi
 Such a ledger starts only while that keeper listens, so it never meets its own site's keeper on its database.
 
 **A second hole,** found by the model that fixed this. If the keeper's host lost its ledger in the move, the command retired the only ledgers that had the record. It now waits for the keeper's ledger once more, and lets a keeper with no copy fetch one.
-The new ledger's cursor on the bus records that this is done. So `setup`, which registers that cursor, skips the wait; that is the way out if the old site's ledgers are gone as well.
+The new ledger's cursor on the bus records that this is done. But `setup` and that ledger register it too, and [so skip the wait](bug-vault-4-up-skips-the-wait-for-the-record.md).
 
 | Other option | Why not |
 | --- | --- |

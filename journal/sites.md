@@ -73,6 +73,8 @@ At 2,000 a second on 4 shared cores, the same code lost and doubled none of 140,
 
 The noise is far above the target of 5%, which is therefore neither shown nor refuted.
 
+One more switchover, at 10,000 a second on 3 cores of a host whose load average was near 190, was stopped unfinished. Its load had ended before any group crossed, so it shows nothing.
+
 ## Left to do
 
 - Run `two-sites` three times for each event on a quiet host: `switchover --seconds 100`, `disaster --seconds 25` and `cost --seconds 70`.

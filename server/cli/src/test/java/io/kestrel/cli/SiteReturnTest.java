@@ -1,5 +1,9 @@
 package io.kestrel.cli;
 
+import java.time.Duration;
+import io.kestrel.operations.site.StandbyStatus;
+import io.kestrel.config.Sites;
+import io.kestrel.config.ClusterEdits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.Await;
@@ -67,6 +71,23 @@ class SiteReturnTest {
 
             startAndSeeItAsk(local, "matching-2-a");
             startAndSeeItAsk(local, "oms-1-a");
+        }
+    }
+
+    @Test
+    void aReplicaThatASwitchoverLeavesTakesNoWordFromItsOwnSitesKeeper() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1 --standby")) {
+            local.ok("down");
+            Path file = Cluster.fileIn(dir);
+            Files.writeString(file, ClusterEdits.withMove(Files.readString(file), new Sites.Move(false, "standby")));
+            local.ok("start keeper-primary");
+            try (Cluster cluster = local.open()) {
+                assertThat(Await.until(TestCluster.PATIENCE, () -> StandbyStatus.of(cluster).keeper().replica() != null)).isTrue();
+
+                startAndSeeItAsk(local, "oms-1-a");
+
+                assertThat(Await.until(Duration.ofSeconds(10), () -> cluster.status().node("oms-1-a").replica() != null)).isFalse();
+            }
         }
     }
 

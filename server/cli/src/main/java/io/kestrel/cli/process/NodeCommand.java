@@ -58,7 +58,7 @@ public final class NodeCommand extends ClusterCommand {
             }
             new SiteFolders(cluster).prepare(node);
             NodeStart start = NodeStart.of(cluster, node);
-            start.watchOtherSite();
+            start.watchOtherSite(isLeaving);
             if (start.hasSpareCores()) {
                 Urgency.enable();
             }

@@ -108,14 +108,14 @@ record NodeStart(
     }
 
     /** Call it before the node serves. It ends the process, now or later, if another site has been promoted. */
-    void watchOtherSite() throws IOException {
+    void watchOtherSite(boolean isLeaving) throws IOException {
         if (config().sites().hasStandby() && !node.isKeeper()) {
             Consumer<String> exit = cause -> {
                 System.err.println("kestrel: " + cause);
                 Runtime.getRuntime().halt(1);
             };
             watch().onOvertaken(exit);
-            SiteWatch sites = loop.call(() -> new SiteWatch(loop, config(), node, key(), exit));
+            SiteWatch sites = loop.call(() -> new SiteWatch(loop, config(), node, isLeaving, key(), exit));
             sites.awaitFirstRound();
             if (node.isReplica()) {
                 awaitLeaveToServe(sites);

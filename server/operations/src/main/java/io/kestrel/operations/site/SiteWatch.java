@@ -31,6 +31,9 @@ public final class SiteWatch {
     /** Only a replica needs its answer, and a keeper refuses the other nodes' keys. */
     private final boolean asksKeeper;
 
+    /** A switchover is taking the venue from this site. Its keeper may then run, and knows nothing of a promotion at the other. */
+    private final boolean isLeaving;
+
     private final Consumer<String> onPromoted;
     private final List<NodeConnection> connections = new ArrayList<>();
     private final Map<NodeConfig, Integer> connectionOf = new HashMap<>();
@@ -40,11 +43,12 @@ public final class SiteWatch {
     private volatile boolean vouchedFor;
 
     /** Call it on the loop. {@code onPromoted} must end the process. */
-    public SiteWatch(Platform platform, ClusterConfig config, NodeConfig own, Key key, Consumer<String> onPromoted) {
+    public SiteWatch(Platform platform, ClusterConfig config, NodeConfig own, boolean isLeaving, Key key, Consumer<String> onPromoted) {
         this.platform = platform;
         this.config = config;
         this.sites = config.sites();
         this.key = key;
+        this.isLeaving = isLeaving;
         this.asksKeeper = own.isReplica();
         this.onPromoted = onPromoted;
         firstRound = askOtherSite();
@@ -118,13 +122,17 @@ public final class SiteWatch {
                     said.name() + " knows of a promotion that this node's file lacks, so this node must not serve."
                             + " Copy the cluster's file from there");
         } else if (said.promotions() == sites.promotions() && said.name().equals(node.name())) {
-            if (node.isKeeper() || (canVouchAsLeader(node) && said.role().equals("leader"))) {
+            if (canVouchAsKeeper(node) || (canVouchAsLeader(node) && said.role().equals("leader"))) {
                 vouchedFor = true;
             }
             if (node.equals(sites.keeperAt(sites.standby()))) {
                 keeperHeard.complete(true);
             }
         }
+    }
+
+    private boolean canVouchAsKeeper(NodeConfig node) {
+        return node.isKeeper() && !(isLeaving && node.equals(sites.keeperAt(sites.serving())));
     }
 
     /** A restore leaves a bus running that it has started without asking anyone. */
