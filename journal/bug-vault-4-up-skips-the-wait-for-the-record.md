@@ -1,6 +1,6 @@
 # vault-4: `up` in an interrupted switchover lets the venue move without its record
 
-**Open.** Found by a model that tested the fixes to sites and recovery. No fix was tried, and it has no test, for lack of time.
+**Open.** Found by a model that tested the fixes to sites and recovery. No fix was tried, for lack of time. `InterruptedMovesTest.upIsRefused*` is expected to fail.
 
 **To stage it.** Interrupt a switchover in step 3, and empty the folders of the keeper and its ledger. Run `up`, or start that ledger, and then `switchover`. It exits with 0, but `verify` and `statement` fail. The old ledgers keep the record, and switching back brings it back.
 

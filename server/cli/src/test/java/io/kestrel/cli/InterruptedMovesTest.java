@@ -1,11 +1,14 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.process.NodeProcess;
+import io.kestrel.operations.site.SiteSteps;
 import io.kestrel.protocol.OmsCall;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -92,15 +95,7 @@ class InterruptedMovesTest {
     void theStreamsAreTrimmedInASwitchoverButOnlyAsFarAsTheNewLedgerHasThem(String lostFolders) throws Exception {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
             String move = "switchover --to standby";
-            int gatewayPort = local.process("gateway-1").node().address().port();
-            local.ok("stop gateway-1");
-            Files.delete(local.dir().resolve("run/gateway-1.pid"));
-            // The command takes this for a gateway of another folder, which may be frozen, and so ends once the leaders
-            // have moved.
-            try (ServerSocket silent = new ServerSocket(gatewayPort, 50, InetAddress.getLoopbackAddress())) {
-                local.run(move).failedWith(1, "add --stopped gateway-1");
-                assertThat(silent.isBound()).isTrue();
-            }
+            moveTheLeaders(local);
             local.ok(Tapes.load(dir, 200, 1));
             try (Cluster cluster = local.open()) {
                 cluster.connections()
@@ -137,6 +132,36 @@ class InterruptedMovesTest {
             local.ok(move);
             SitesTest.assertWholeRecord(local);
             local.run("start ledger-1").failedWith(2, "only in a switchover");
+        }
+    }
+
+    @Test
+    void upIsRefusedInASwitchoverWhoseKeeperHasLostItsDisk() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            moveTheLeaders(local);
+            local.ok("stop keeper-standby");
+            for (String node : List.of("keeper-standby", "ledger-standby-1")) {
+                IoUtil.delete(folderOf(local, node).toFile(), false);
+            }
+
+            try (Cluster cluster = local.open()) {
+                KnownBug.expectFailure(
+                        "vault-4",
+                        "Expecting code to raise",
+                        () -> assertThatThrownBy(new SiteSteps(cluster)::requireMoveFinished)
+                                .hasMessageContaining("is unfinished"));
+            }
+        }
+    }
+
+    /** The command meets what may be a frozen gateway of another folder, and so ends in step 3. */
+    private static void moveTheLeaders(TestCluster local) throws IOException {
+        int gatewayPort = local.process("gateway-1").node().address().port();
+        local.ok("stop gateway-1");
+        Files.delete(local.dir().resolve("run/gateway-1.pid"));
+        try (ServerSocket silent = new ServerSocket(gatewayPort, 50, InetAddress.getLoopbackAddress())) {
+            local.run("switchover --to standby").failedWith(1, "add --stopped gateway-1");
+            assertThat(silent.isBound()).isTrue();
         }
     }
 

@@ -1,20 +1,21 @@
 package io.kestrel.cli;
 
-import java.time.Duration;
-import io.kestrel.operations.site.StandbyStatus;
-import io.kestrel.config.Sites;
-import io.kestrel.config.ClusterEdits;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.config.ClusterEdits;
+import io.kestrel.config.Sites;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.process.NodeProcess;
+import io.kestrel.operations.site.SiteSteps;
+import io.kestrel.operations.site.StandbyStatus;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -82,11 +83,15 @@ class SiteReturnTest {
             Files.writeString(file, ClusterEdits.withMove(Files.readString(file), new Sites.Move(false, "standby")));
             local.ok("start keeper-primary");
             try (Cluster cluster = local.open()) {
-                assertThat(Await.until(TestCluster.PATIENCE, () -> StandbyStatus.of(cluster).keeper().replica() != null)).isTrue();
+                assertThat(Await.until(
+                                TestCluster.PATIENCE,
+                                () -> StandbyStatus.of(cluster).keeper().replica() != null))
+                        .isTrue();
 
                 startAndSeeItAsk(local, "oms-1-a");
 
-                assertThat(Await.until(Duration.ofSeconds(10), () -> cluster.status().node("oms-1-a").replica() != null)).isFalse();
+                assertThat(Await.until(Duration.ofSeconds(10), () -> serves(local, "oms-1-a")))
+                        .isFalse();
             }
         }
     }
@@ -176,8 +181,16 @@ class SiteReturnTest {
                     return log.contains(started) && log.lastIndexOf(ASKS) > log.lastIndexOf(started);
                 }))
                 .isTrue();
+        assertThat(serves(local, node)).isFalse();
+    }
+
+    private static boolean serves(TestCluster local, String node) throws IOException {
         try (Cluster cluster = local.open()) {
-            assertThat(cluster.status().node(node).replica()).isNull();
+            return new SiteSteps(cluster)
+                            .ask(List.of(cluster.config().node(node)))
+                            .get(0)
+                            .replica()
+                    != null;
         }
     }
 

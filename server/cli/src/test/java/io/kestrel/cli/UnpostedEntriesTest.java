@@ -1,13 +1,12 @@
 package io.kestrel.cli;
 
-import io.kestrel.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
@@ -49,6 +48,7 @@ class UnpostedEntriesTest {
             assertThat(local.run(statement).err()).contains("the ledgers lack the latest entries of oms-1");
 
             local.ok("down");
+            assertThat(local.run(statement).err()).contains("the ledgers may lack the latest entries of oms-1");
             assertThat(String.join("\n", local.ok("restore --bus-lost --accept-data-loss --from " + backup)))
                     .containsOnlyOnce("transfer posted")
                     .containsOnlyOnce("transfer payout");
@@ -59,7 +59,8 @@ class UnpostedEntriesTest {
 
             List<String> lines = local.ok(statement);
             assertThat(lines).anyMatch(line -> line.contains("posted"));
-            KnownBug.expectFailure("desk-3", "payout", () -> assertThat(lines).noneMatch(line -> line.contains("payout")));
+            KnownBug.expectFailure(
+                    "desk-3", "payout", () -> assertThat(lines).noneMatch(line -> line.contains("payout")));
             local.ok("verify");
 
             // The other site has the first names.

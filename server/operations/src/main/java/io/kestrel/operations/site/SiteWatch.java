@@ -43,7 +43,13 @@ public final class SiteWatch {
     private volatile boolean vouchedFor;
 
     /** Call it on the loop. {@code onPromoted} must end the process. */
-    public SiteWatch(Platform platform, ClusterConfig config, NodeConfig own, boolean isLeaving, Key key, Consumer<String> onPromoted) {
+    public SiteWatch(
+            Platform platform,
+            ClusterConfig config,
+            NodeConfig own,
+            boolean isLeaving,
+            Key key,
+            Consumer<String> onPromoted) {
         this.platform = platform;
         this.config = config;
         this.sites = config.sites();

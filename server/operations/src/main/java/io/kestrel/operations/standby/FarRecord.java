@@ -11,8 +11,6 @@ import io.kestrel.ledger.database.Tables;
 import io.kestrel.ledger.record.Copies;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
-import io.kestrel.operations.DurableFiles;
-import io.kestrel.operations.recovery.CsvFile;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
@@ -21,12 +19,10 @@ import io.kestrel.requests.Recorder;
 import io.kestrel.requests.Shelf;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**

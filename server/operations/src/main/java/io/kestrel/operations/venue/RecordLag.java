@@ -43,6 +43,12 @@ public record RecordLag(Cluster cluster, RecordSource record) {
                 }
             }
         }
-        return "";
+        return replicas.stream()
+                .map(NodeState::group)
+                .filter(group ->
+                        replicas.stream().noneMatch(replica -> replica.group().equals(group) && replica.leads()))
+                .findFirst()
+                .map(group -> "the ledgers may lack the latest entries of " + group + ", which has no leader to ask")
+                .orElse("");
     }
 }
