@@ -134,12 +134,14 @@ final class LastWord {
 
     /** A failure here must not cost the revocations that were heard. */
     private LostRefusals.Found refusals(String group, OmsClient oms, NodeClient leader) throws IOException {
-        if (cluster.config().generation() != backup.manifest().generation()
-                || !backup.manifest().groups().contains(group)) {
+        if (!backup.manifest().groups().contains(group)) {
             return LostRefusals.Found.NOTHING;
         }
         try {
-            return new LostRefusals(backup, group).find(oms, leader);
+            var lost = new LostRefusals(backup, group);
+            return cluster.config().generation() == backup.manifest().generation()
+                    ? lost.find(oms, leader)
+                    : lost.findSinceARestore(oms);
         } catch (KestrelException e) {
             return new LostRefusals.Found(
                     List.of(group

@@ -34,7 +34,7 @@ final class Loss {
     private final Set<Identity> claims = new LinkedHashSet<>();
 
     /** By changes stream, the entries of its group's history that the bus or a ledger has shown. */
-    private final Map<String, Set<Long>> published = new HashMap<>();
+    private final Map<String, Set<LostChanges.Entry>> published = new HashMap<>();
 
     Loss(Cluster cluster, Backup backup, Remains remains) {
         this.cluster = cluster;
@@ -111,6 +111,7 @@ final class Loss {
         if (now == null || !doubt.isEmpty()) {
             add(group + ": any orders, transfers and revocations since " + backup.time()
                     + " that are not named here. Nothing proves that there are none, because " + doubt);
+            addUnpublished(group, now == null ? List.of() : now.refusals().history());
             return;
         }
         lines.addAll(now.refusals().lines());
@@ -155,19 +156,20 @@ final class Loss {
 
     private void addChanges(String stream, LostChanges changes) {
         lines.addAll(changes.lines());
-        published.computeIfAbsent(stream, first -> new HashSet<>()).addAll(changes.numbers());
+        published.computeIfAbsent(stream, first -> new HashSet<>()).addAll(changes.entries());
         revoked.addAll(changes.revoked());
         claims.addAll(changes.claims());
     }
 
     /** Refusals are never published, and other entries were not while the bus was away. */
     private void addUnpublished(String group, List<OmsReply.AuditEntry> history) {
-        Set<Long> shown = published.getOrDefault(Streams.changes(Streams.source(group)), Set.of());
+        Set<LostChanges.Entry> shown = published.getOrDefault(Streams.changes(Streams.source(group)), Set.of());
         for (boolean refused : new boolean[] {false, true}) {
             history.stream()
                     .filter(entry -> refused
                             ? !entry.error().isEmpty()
-                            : entry.error().isEmpty() && !shown.contains(entry.number()))
+                            : entry.error().isEmpty()
+                                    && !shown.contains(new LostChanges.Entry(entry.number(), entry.timeMs())))
                     .limit(LostChanges.MOST_NAMED)
                     .forEach(entry -> add(group + ": entry " + entry.number() + (refused ? ", which was refused" : "")
                             + LostChanges.describe(entry.timeMs(), entry.by().subject(), entry.action())));

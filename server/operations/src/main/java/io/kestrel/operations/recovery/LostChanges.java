@@ -17,11 +17,14 @@ import java.util.Set;
 final class LostChanges {
     static final int MOST_NAMED = 1000;
 
+    /** One of a group's history. A restore frees numbers, so the time is part of its name. */
+    record Entry(long number, long timeMs) {}
+
     private final String stream;
     private final List<String> lines = new ArrayList<>();
     private final Set<Identity> revoked = new LinkedHashSet<>();
     private final Set<Identity> claims = new LinkedHashSet<>();
-    private final Set<Long> numbers = new HashSet<>();
+    private final Set<Entry> entries = new HashSet<>();
     private long unnamed;
 
     LostChanges(Remains remains, String stream, long afterId, long lastId) throws IOException {
@@ -45,8 +48,8 @@ final class LostChanges {
     }
 
     /** Of its changes in the group's history. */
-    Set<Long> numbers() {
-        return numbers;
+    Set<Entry> entries() {
+        return entries;
     }
 
     Set<Identity> revoked() {
@@ -62,7 +65,7 @@ final class LostChanges {
         if (change.event() instanceof Change.Revoked revocation) {
             revoked.add(revocation.key());
         } else if (change.event() instanceof Change.Operated operated && change.number() != 0) {
-            numbers.add(change.number());
+            entries.add(new Entry(change.number(), change.timeMs()));
             Optional<Identity> claim = BrokerClaim.keyIn(operated.action());
             claim.ifPresent(claims::add);
             if (lines.size() < MOST_NAMED

@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** The answers since a backup that are in no published stream. Each refusal has used up a transfer's ID or a request's number. */
@@ -33,7 +34,7 @@ record LostRefusals(Backup backup, String group) {
     /** The group must be in the backup's generation, and at the end of its log. */
     Found find(OmsClient oms, NodeClient leader) throws IOException {
         List<String> lines = new ArrayList<>();
-        long savedNumber = savedNumber();
+        long savedNumber = lastNumber(savedHistory());
         List<OmsReply.AuditEntry> later =
                 entriesAfter(savedNumber, query -> oms.query(query, OmsReply.AuditTrail.class));
         if (!later.isEmpty()) {
@@ -41,6 +42,15 @@ record LostRefusals(Backup backup, String group) {
         }
         addRequests(leader, lines);
         return new Found(lines, later);
+    }
+
+    /** For a group in another generation, whose entries may have the numbers of others in the backup. */
+    Found findSinceARestore(OmsClient oms) throws IOException {
+        List<OmsReply.AuditEntry> history = entriesAfter(0, query -> oms.query(query, OmsReply.AuditTrail.class));
+        Set<OmsReply.AuditEntry> inBackup = Set.copyOf(savedHistory());
+        long lastShared = lastNumber(history.stream().filter(inBackup::contains).toList());
+        history.removeIf(entry -> entry.number() <= lastShared);
+        return new Found(List.of(), history);
     }
 
     private void addRequests(NodeClient leader, List<String> lines) throws IOException {
@@ -69,7 +79,7 @@ record LostRefusals(Backup backup, String group) {
     }
 
     /** Only the state itself has this, so it is loaded, which takes as much memory as one of the group's nodes. */
-    private long savedNumber() throws IOException {
+    private List<OmsReply.AuditEntry> savedHistory() throws IOException {
         OmsMachine saved = new OmsMachine(Streams.source(group), stream -> new MemoryOutbox());
         try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), group))) {
             InputStream image = Transplant.imageIn(snapshot);
@@ -77,8 +87,8 @@ record LostRefusals(Backup backup, String group) {
             saved.attach(stream -> head.received(stream).id());
             saved.restore(image);
         }
-        return lastNumber(entriesAfter(
-                0, query -> (OmsReply.AuditTrail) OmsReply.CODEC.decode(saved.onQuery(OmsCall.CODEC.encode(query)))));
+        return entriesAfter(
+                0, query -> (OmsReply.AuditTrail) OmsReply.CODEC.decode(saved.onQuery(OmsCall.CODEC.encode(query))));
     }
 
     static List<OmsReply.AuditEntry> entriesAfter(
