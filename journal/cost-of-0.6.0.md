@@ -14,6 +14,8 @@ Each build ran in turn with 0.5.0 (db272a86), three times, on 32 cores, at 300,0
 | 527b00a5, with it | 9.2, 7.5, 10.6 | 20.3, 14.2, 28.9 | 14, 2, 25 |
 | 0.5.0 | 34.3, 20.9, 6.5 | 303, 94, 13.2 | 160, 99, 1 |
 | c4f4b7c4, with the fixes for clocks too | 80.6, 9.2, 8.4 | 507, 53, 16.1 | 287, 45, 4 |
+| 0.5.0 | 26.4, 7.7, 7.6 | 72, 21.7, 20.5 | 131, 46, 14 |
+| 323d50e7, which also guards the state's memory | 25.5, 8.4, 8.4 | 75, 17.6, 15.6 | 92, 7, 2 |
 
 `./kestrel bench --warm-up 3 --seconds 20`, which kills each leader. These ran with the middle pairs above, and what was withheld is for both:
 
@@ -24,17 +26,19 @@ Each build ran in turn with 0.5.0 (db272a86), three times, on 32 cores, at 300,0
 
 The fixes before S15 cost nothing that shows. [Waiting for a majority's digest](agreed-output.md) costs 1.3 to 1.9 ms at p50 in the quiet pairs, and 3 to 4 ms on a busier host. Peak throughput was not measured.
 
+The guard of the state's memory was timed with its neighbouring fixes to replication (d28089dc against 015b417b), on a host too busy to show a cost. Matching alone took 2.9, 3.8 and 4.3 million requests a second before, and 4.6, 4.5 and 4.2 after.
+With leaders killed, a trade's p50 was 26.9, 30.1 and 19.1 before, and 17.2, 11.4 and 93.0 after.
+
 ## Availability
 
 A model that wrote none of the fixes compared the manual with 0.5.0's promises.
 
 | Fix | What now waits, or is refused |
 | --- | --- |
-| S15 | A group whose majority needs a member that replays or lags. After an election that can exceed promise 3's five seconds |
+| S15 | A group whose majority needs a member that replays or lags. A query takes one more round trip |
 | M18 | A rebooted group, until most nodes of another run |
 | D28, D27 | A restarted site, and a revocation, until the standby answers |
 | backup-3 | New rules, until every gateway, ledger, feed and API has said that it knows them. 0.4.0 upgrades with a stop |
-| stress-3 | One account's orders in healthy groups, after its `cancel_all` to a group that is down and full. This breaks a promise, and is a known issue |
 | Deadlines | An order in doubt expires early |
 | D30, D22 | A `publish` key's stream while `oms-1` has no leader, and copying between ledgers while all order management is away |
 | The API's history | Trades, candles and tickers, once an order-management group has had no leader for 10 s |
