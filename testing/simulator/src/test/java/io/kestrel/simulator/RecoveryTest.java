@@ -162,7 +162,17 @@ class RecoveryTest {
 
     @Test
     void afterLosingMostDisksAGroupWaitsForTheOperator() {
+        loseMostDisksAndAdmitTheSurvivor(new Scenario(3));
+    }
+
+    @Test
+    void aSurvivorWithALongLogAsksForTheOperatorToo() {
         var scenario = new Scenario(3);
+        scenario.trade(5_000);
+        loseMostDisksAndAdmitTheSurvivor(scenario);
+    }
+
+    private static void loseMostDisksAndAdmitTheSurvivor(Scenario scenario) {
         SimReplica survivor = scenario.awaitLeader("matching-1");
         scenario.peersOf(survivor).forEach(peer -> scenario.replaceDisk(peer, SimDisk.Backup.EMPTY));
         survivor.host().cutPower();

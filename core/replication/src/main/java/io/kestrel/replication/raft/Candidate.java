@@ -186,7 +186,7 @@ final class Candidate implements Role {
             return "a leader from among the current members, since its log lacks a change of them."
                     + " If this host has left the group, stop this node for good";
         }
-        if (awaitsReplay()) {
+        if (awaitsReplay() && isEnough(preVotes)) {
             return String.join(" or ", new TreeSet<>(replaying)) + " to replay its log";
         }
         if (silent.isEmpty() && roles.vetting().isWanted(platform.nanoTime())) {
