@@ -422,7 +422,8 @@ public final class MatchingMachine implements Machine {
         }
         if (Codec.isOfKind(body, MatchingCall.TellTime.class)) {
             entryTimeMs = timeMs;
-            tell(((MatchingCall.TellTime) MatchingCall.CODEC.decode(body)).omsGroup(), new Notice.Time());
+            var call = (MatchingCall.TellTime) MatchingCall.CODEC.decode(body);
+            tell(call.omsGroup(), new Notice.Time(call.overestimated()));
             return new UnsafeBuffer(new byte[0]);
         }
         startRules(Rules.Start.CODEC.decode(body).version(), timeMs);

@@ -39,9 +39,9 @@ public sealed interface Notice {
     @Tag(3)
     record Pulled() implements Notice {}
 
-    /** Says nothing beyond its receipt's time. Only to a group that has the sixth rules. */
+    /** The receiver has mistaken the time, which the receipt gives. Only to a group that has the sixth rules. */
     @Tag(10)
-    record Time() implements Notice {}
+    record Time(boolean overestimated) implements Notice {}
 
     /** The last price has reached a stop's, so that it has entered its book on these terms. */
     @Tag(9)

@@ -155,7 +155,11 @@ public final class Receipts {
             onTriggered(stop);
         } else if (notice instanceof Notice.Started) {
             matching.handOver(matchingGroup);
-        } else if (!(notice instanceof Notice.Pulled || notice instanceof Notice.Time)) {
+        } else if (notice instanceof Notice.Time time) {
+            if (time.overestimated()) {
+                matching.doubtTimeOf(matchingGroup);
+            }
+        } else if (!(notice instanceof Notice.Pulled)) {
             throw new NoOtherCase(notice);
         }
     }

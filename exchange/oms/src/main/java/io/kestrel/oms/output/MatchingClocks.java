@@ -89,6 +89,12 @@ final class MatchingClocks {
         }
     }
 
+    void doubt(int group) {
+        if (venue.hasRules6()) {
+            doubts.set(group, Math.max(1, doubts.get(group)));
+        }
+    }
+
     boolean needsQuestion(int group) {
         return doubts.get(group) != 0 && sent.waiting(group) == 0;
     }

@@ -117,6 +117,11 @@ public final class MatchingLink {
         }
     }
 
+    /** A notice may have been delayed, so only the answer to a question can lower the estimate. */
+    public void doubtTimeOf(int group) {
+        clocks.doubt(group);
+    }
+
     public boolean needsTicks() {
         return states.needsTicks() || state.venue.matchingGroups().stream().anyMatch(clocks::needsQuestion);
     }

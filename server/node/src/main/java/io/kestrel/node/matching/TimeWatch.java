@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Tells this group's time to an order-management group that takes it for earlier, and whose next orders would so seem late. Receipts
+ * Tells this group's time to an order-management group that mistakes it, and whose next deadlines would so be wrong. Receipts
  * do that while orders flow. See journal/bug-ground-2-first-order-cancelled-by-a-clock.md.
  */
 final class TimeWatch {
@@ -23,6 +23,7 @@ final class TimeWatch {
         long sinceNs;
         int corrections;
         boolean due;
+        boolean overestimated;
 
         Lag(long sinceNs) {
             this.sinceNs = sinceNs;
@@ -43,13 +44,14 @@ final class TimeWatch {
     /** See {@link io.kestrel.stream.SendersTime#presumedMs}. */
     void onPresumed(String stream, long timeMs) {
         long behindMs = node.proposer().timeMs() - timeMs;
-        if (behindMs <= TOLERANCE_MS) {
+        if (Math.abs(behindMs) <= TOLERANCE_MS) {
             lags.remove(stream);
             return;
         }
         long nowNs = node.platform().nanoTime();
         Lag lag = lags.computeIfAbsent(stream, first -> new Lag(nowNs));
-        lag.due = behindMs > TOLERANCE_MS * (1 + lag.corrections) && nowNs - lag.sinceNs >= LASTING_NS;
+        lag.overestimated = behindMs < 0;
+        lag.due = Math.abs(behindMs) > TOLERANCE_MS * (1 + lag.corrections) && nowNs - lag.sinceNs >= LASTING_NS;
     }
 
     void onLeadChanged() {
@@ -68,7 +70,8 @@ final class TimeWatch {
                 lag.sinceNs = nowNs;
                 lag.corrections++;
                 proposing = true;
-                var call = MatchingCall.CODEC.encode(new MatchingCall.TellTime(Streams.source(stream)));
+                var call =
+                        MatchingCall.CODEC.encode(new MatchingCall.TellTime(Streams.source(stream), lag.overestimated));
                 node.proposer().propose(new LogCommand.Call(call), applied -> proposing = false);
             }
         });

@@ -82,6 +82,25 @@ class DeadlinesTest {
         assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(2);
     }
 
+    /** The pause is too short for an election, so the block is not sent again with a fresh time. */
+    @ParameterizedTest
+    @CsvSource({"0", "60000"})
+    void aStepBackInAQuietMarketLengthensNoLaterDeadline(long beforeMs) {
+        rest(floor.logOn(FIRST_ACCOUNT + 1, OTHER));
+        for (long stepMs : new long[] {beforeMs, -60_000}) {
+            hostsOf("matching-1").forEach(host -> host.jumpWallClock(stepMs));
+            floor.world.runFor(3 * World.SECONDS);
+        }
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options.withDeadlineMs(40), WATCHED);
+        hostsOf("matching-1").forEach(SimHost::pause);
+        alice.order(1, true, GTC);
+        floor.world.runFor(70 * World.MILLIS);
+        hostsOf("matching-1").forEach(SimHost::resume);
+        floor.world.runFor(World.SECONDS);
+
+        assertThat(alice.reports).containsExactly(Report.Kind.ACCEPTED, Report.Kind.CANCELLED);
+    }
+
     private long lastReceipt() {
         return floor.exchange.wiretap().stream(Streams.receipts(1, 1)).lastId();
     }
