@@ -297,6 +297,11 @@ enum PlantedBug {
             "+ millis",
             "+ Submission.LEASE_MS",
             () -> new StalledCommitsTest().stallsThatKeepReturningDoNotKeepADeadGatewaysLease()),
+    CORRECTION_FORGOTTEN_IN_A_PAUSE(
+            "replication/raft/GroupClock",
+            "agreedSinceEntry = true;",
+            "",
+            () -> new WallClockTest().aCorrectionThatNoEntryShowsOutlastsAPauseOfTheWholeGroup()),
     JOINER_COMMITS_ITS_OWN_ADDITION(
             "replication/log/Membership",
             "commitIndex >= joinedAt ||",

@@ -6,6 +6,7 @@ import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.simulator.exchange.SimReplica;
+import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,6 +123,32 @@ class WallClockTest {
                     .allMatch(timeMs -> timeMs >= fromMs && timeMs <= toMs);
         }
         assertThat(tradeTimes(scenario)).isNotEmpty();
+    }
+
+    @Test
+    void aCorrectionThatNoEntryShowsOutlastsAPauseOfTheWholeGroup() {
+        var scenario = new Scenario(3);
+        SimReplica leader = scenario.awaitLeader("matching-1");
+        List<SimHost> hosts = scenario.group("matching-1").hosts();
+        hosts.forEach(host -> host.jumpWallClock(YEAR_MS));
+        scenario.waitSeconds(3);
+        long lastIndex = scenario.statusOf(leader).lastIndex();
+        hosts.forEach(host -> host.jumpWallClock(-YEAR_MS));
+        scenario.waitSeconds(2);
+        assertThat(scenario.statusOf(leader).lastIndex()).isEqualTo(lastIndex);
+        hosts.forEach(SimHost::pause);
+        scenario.cut(scenario.awaitLeader("oms-1"), "matching-1");
+        scenario.exchange.traders().send(100);
+        scenario.world.runFor(3_100 * World.MILLIS);
+
+        // The leader wakes first, and has forgotten the others' clocks.
+        leader.host().resume();
+        scenario.world.runFor(5 * World.MILLIS);
+        scenario.world.network().mendAll();
+        scenario.world.runFor(10 * World.MILLIS);
+        hosts.forEach(SimHost::resume);
+
+        assertDates(scenario, 0);
     }
 
     @Test

@@ -42,6 +42,9 @@ final class GroupClock {
     /** The offset that a majority's clocks last gave. */
     private OptionalLong agreedOffsetMs = OptionalLong.empty();
 
+    /** Whether that is later news than the log's last entry. */
+    private boolean agreedSinceEntry;
+
     private @Nullable Reading reminder;
 
     /** The log's last entry, and when this node first saw it. */
@@ -126,7 +129,7 @@ final class GroupClock {
         return own == null || sortedOffsetsMs().size() < history.membership.majority() ? 0 : own.offsetMs - offsetMs;
     }
 
-    /** The clocks that could be the middle one are told apart by the log's time, which also runs on alone while most clocks are unknown. */
+    /** The clocks that could be the middle one are told apart by the log's time. While most clocks are unknown, that runs on alone, or a time that was agreed since. */
     private void agree(long nowMs) {
         noticeEntries(nowMs);
         readings.values().removeIf(reading -> nowMs - reading.takenMs > FORGET_AFTER_MS);
@@ -134,7 +137,7 @@ final class GroupClock {
         List<Long> offsetsMs = sortedOffsetsMs();
         long logOffsetMs = applier.lastTimeMs() - seenMs;
         if (offsetsMs.size() < history.membership.majority()) {
-            offsetMs = logOffsetMs;
+            offsetMs = agreedSinceEntry ? offsetMs : logOffsetMs;
             return;
         }
         long likelyMs = raisedToReminder(logOffsetMs, nowMs);
@@ -144,6 +147,7 @@ final class GroupClock {
                 offsetsMs.subList(spare, offsetsMs.size() - spare),
                 Comparator.comparingLong(candidateMs -> Math.abs(candidateMs - likelyMs)));
         agreedOffsetMs = OptionalLong.of(offsetMs);
+        agreedSinceEntry = true;
     }
 
     private long raisedToReminder(long ownMs, long nowMs) {
@@ -173,6 +177,7 @@ final class GroupClock {
         if (seenIndex != history.log.lastIndex()) {
             seenIndex = history.log.lastIndex();
             seenMs = nowMs;
+            agreedSinceEntry = false;
         }
     }
 
