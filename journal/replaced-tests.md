@@ -343,11 +343,42 @@ A model that wrote none of them read the changes from c37f73cc to 5a035763. It r
 | `UpgradedVenueTest` | Stricter, though `up` no longer starts the whole upgraded venue there |
 | `BusSharesTest`, `ReportSorterTest`, `OmsBenchmark`, `Simulation`, `aFrozenFollowerIsLeft...` | They only follow a new API |
 
-## Not yet checked by a second model
+## Changed with the later fixes
 
-- `PreviousReleaseTest` [stages a rebuild again](bug-test-leader-gave-way-in-a-rebuild.md) if the leader has logged that it gave way.
-- `TextFuzzTest` now retries an overtaken logon once. The verdict above would allow that only after an unanswered logon, which failed: a broker's is answered before every loop has heard of it, and the manual allows the refusal then too.
-- `ReplayTest.theElectionWaitsFor...` has two bounds of 1 s, where that verdict proposed one.
-- `LostSettingsTest` marks the unaided return of a lost setting as expected to fail, and makes its other checks after the copy that `setup` makes.
-- `InterruptedMovesTest` is as it was before the fix for 1.19, which was reverted.
-- `LostListingsTest` has a result recorded after the time of its past book, since the fix for moves-3 refuses that book otherwise. It expects a closed order under `I2`, where `RETIRED.2` was links-7.
+Another model that wrote none of them read the changes from fa20cc65 to 0fb0e44b, and the first six below. It ran no test.
+
+| Test | As strict? | Why |
+| --- | --- | --- |
+| `PreviousReleaseTest.install` | Slightly looser, with cause | Up to five stagings, only after a logged giving way; one must still pass both old assertions. An abandoned staging is not checked for `installed a snapshot`, though it could be |
+| `TextFuzzTest` | Stricter than at 5a035763 | One retry, where there was no bound. It sleeps 1 s first, and does not check that a logon came just before |
+| `ReplayTest.theElectionWaitsFor...` | Stricter than at 5a035763; 1 s looser than the verdict | The election is now tied to the replay's end, on a processor that stays slow. The two bounds add up |
+| `LostSettingsTest` | Stricter | admin-4's mark and `setup`'s copy are gone, and `history + 2` is back. Three expected failures ("nothing went to matching") became real admissions and a trade, with four new refusals |
+| `InterruptedMovesTest` | Yes, as before 1.19's first fix | The revert dropped a kill and the wait for trims under load. Since fa20cc65 it has only additions |
+| `LostListingsTest` | Assertions yes; **workload easier** | `I2` is exact, and `book I1` is new. GTC became IOC because the product now refuses that past book: lost availability (moves-3, desk-5), which this test no longer shows |
+| `ClockReturnsTest.aLogThatIsReplayed...` | **Looser** | `crash` became `cutPower`. The old steps (processes restart under clocks set back) now look like a return, by design; D2's journal has it under Cost. **Restored** as an expected failure |
+| `MembersTest`, the bus | Stricter | The expected failure is an assertion, with the same 10 s. But the new `aBusThatNobodyAnswers...` demands that the false leader leads, so M18's rest passes as right behaviour |
+| `MassCancelTest.waitingCannotFill...` | **Looser bound**, by design | Exactly 14 waiting, where it was 11, and `TOO_MANY_ORDERS` as well. The overdraft is now the account's share of open orders, not one. Results are now delivered in the loop. It adds the release, and a bystander |
+| `MassCancelTest.aFullQueueRefuses...` | Reversed, rightly | The old refusal broke "other instruments trade". 20 rounds, with exact counts |
+| `KafkaLostTailTest` (J7) | Stricter | Same ID 300, now awaited (the sweep is every 5 s), and an audit |
+| `KafkaStaleBrokerTest` (N7) | Stricter | A whole topic in place of an alarm. `KafkaContinuityTest` has the alarm for a running leader; a *new* leader's alarm is no longer asserted here |
+| `UnconfirmedSnapshotTest` | Stricter | agree-1 is asserted. The diverged case awaits another log line, keeps its assertion, and runs twice |
+| `PlantedBug` (two) | Yes | Same faults and tests, at the code's new place. They now answer twice, so a test could catch the duplicate instead of the early answer |
+| `FlippedBitTest` | Stricter | Same seed. It allows the flipped node to stop as diverged, and checks which did |
+| `SlowLinksTest`, `SlicedEntryTest` | Yes | Same values through helpers (300 ms, no restarts; 300,000 orders) |
+| `SecondFollowerTest` | Stricter | 150 ms implies the 800 |
+| `RecordedRequestsTest`, `RequestRecordTest` | Stricter | The filter of late copies is gone; C1 and 1.17 are asserted |
+| `TradesViewTest`, `ListingsTest` | Yes | A gap for every relisting. The view's case no longer changes the group, which the code no longer reads |
+| `RightsTest` | Yes | Still exact. The API's key gains `GetBust`, a read |
+| `DropCopyTest` | Stricter | Three orders and two restores |
+| `FixSessionTest`, `OldDaysTest`, `SqliteTest`, `ApiTest`, `CleanCloseTest`, `DeadlinesTest` | Stricter | Expected failures became the same assertions |
+| `GuestPublisher` | Yes | Its assertion moved to the caller |
+| `audit/topics.py` | Slightly looser | `[:14]` drops `auction` and any later field unchecked |
+| `audit/two-sites` | Yes | `keeper-primary` is now delayed too |
+| The others | Yes | Arguments, visibility or a comment |
+
+## Seen to fail once
+
+Both ran on three busy cores.
+
+- `MarketDataTest.aRebuiltBookEquals...`: its trader was sent away by a gateway that got 2% of the processor time, and does not reconnect.
+- `CleanCloseTest.fixMessagesBeforeALogout...` read no answer to its Logon. Its output was overwritten, and the cause is unknown.

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Change;
 import io.kestrel.simulator.world.SimHost;
+import io.kestrel.testkit.KnownBug;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,14 +73,25 @@ class ClockReturnsTest {
 
     @Test
     void aLogThatIsReplayedUnderClocksThatAreBehindClosesNothing() {
+        restartUnderClocksThatAreBehind(SimHost::cutPower);
+        assertThat(closingsMs()).isEmpty();
+    }
+
+    @Test
+    void norDoesItIfOnlyTheProcessesHaveRestarted() {
+        restartUnderClocksThatAreBehind(SimHost::crash);
+        KnownBug.expectFailure(
+                "D2", "Expecting empty", () -> assertThat(closingsMs()).isEmpty());
+    }
+
+    private void restartUnderClocksThatAreBehind(Consumer<SimHost> stop) {
         jump(0);
         jump(DAY_MS);
-        hosts().forEach(SimHost::cutPower);
+        hosts().forEach(stop);
         hosts().forEach(host -> host.jumpWallClock(-DAY_MS));
         hosts().forEach(SimHost::start);
         scenario.awaitLeader("oms-1");
         jump(0);
-        assertThat(closingsMs()).isEmpty();
     }
 
     @ParameterizedTest
