@@ -2,6 +2,7 @@ package io.kestrel.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The firm's clock agrees with the session's here, so that a message's true arrival is its SendingTime. */
@@ -46,6 +47,32 @@ class WaitsTest {
         for (long nowMs = 100_011; nowMs < 100_900; nowMs += 10) {
             assertThat(waits.sinceMs(nowMs - 60_000, nowMs - 1, nowMs)).isEqualTo(nowMs - 1);
         }
+    }
+
+    @Test
+    void aClockThatIsSetBackAgesNothingLongAfterAPause() {
+        waits.sinceMs(100_001, 100_000, 100_001);
+        waits.sinceMs(90_100, 100_050, 100_400);
+        for (long nowMs = 100_500; nowMs < 108_000; nowMs += 100) {
+            waits.sinceMs(nowMs - 10_000, nowMs - 1, nowMs);
+        }
+
+        long sinceMs = waits.sinceMs(98_000, 107_999, 108_000);
+
+        KnownBug.expectFailure(
+                "lobby-2", "to be greater than", () -> assertThat(sinceMs).isGreaterThan(107_980));
+    }
+
+    @Test
+    void wholeSecondsAgeNothingAfterAPause() {
+        waits.sinceMs(1_000, 999, 1_000);
+        waits.sinceMs(2_000, 2_000, 2_300);
+        waits.sinceMs(2_000, 2_499, 2_500);
+
+        long sinceMs = waits.sinceMs(2_000, 2_749, 2_750);
+
+        KnownBug.expectFailure(
+                "lobby-3", "to be greater than", () -> assertThat(sinceMs).isGreaterThan(2_730));
     }
 
     @Test
