@@ -36,7 +36,7 @@ class UpgradeGateTest {
 
             local.run(FEES).failedWith(1, "finish the upgrade first");
             local.run("add-feed").failedWith(1, "Upgrade every node first");
-            local.run("add-group oms").failedWith(1, "matching-1 has not started this release's rules");
+            local.run("add-group oms").failedWith(1, "oms-1 has not started this release's rules");
             local.run("rotate secret add").failedWith(1, "Upgrade every node first");
             try (Cluster cluster = local.open()) {
                 Key watch = cluster.secrets().keys().issue(new Identity(Scope.WATCH, "1", 1));
@@ -81,6 +81,22 @@ class UpgradeGateTest {
             old.ok(local, "start gateway-2");
             awaitLogged(local, "oms-1-a", "refused: gateway-2 knows the rules only up to version 5");
             Upgrades.failToLogOn(local, "gateway-2");
+        }
+    }
+
+    @Test
+    void noGroupIsAddedWhileOnlyMatchingHasTheNewRules(@TempDir Path dir) throws IOException {
+        PreviousRelease old = new PreviousRelease("0.5.0");
+        try (TestCluster local = new TestCluster(dir)) {
+            Upgrades.create(old, local, " --replicas 1");
+            for (String node : List.of("gateway-1", "gateway-2", "ledger-1", "feed-1", "matching-1-a")) {
+                local.ok("stop " + node);
+                local.ok("start " + node);
+            }
+            local.leaderOf("matching-1");
+            awaitNewestRules(local, "matching-1");
+
+            local.run("add-group oms").failedWith(1, "oms-1 has not started this release's rules");
         }
     }
 
