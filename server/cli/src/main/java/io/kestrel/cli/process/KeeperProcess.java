@@ -17,14 +17,21 @@ final class KeeperProcess {
     private KeeperProcess() {}
 
     static void run(NodeStart start) throws IOException {
-        EventLoop loop = start.loop();
-        try (FileDisk disk = FileDisk.lock(start.node().dataDir());
-                Connections connections =
-                        new Connections(start.key(), start.cluster().secrets().nodeTls(start.node()))) {
+        try (FileDisk disk = FileDisk.lock(start.node().dataDir())) {
             new KeeperFolder(start.node())
                     .requireNeeded(ClusterFile.read(start.cluster().file()).sites());
-            new SiteFolders(start.cluster())
-                    .prepare(Keeper.ledgerAmong(start.config().sites().waiting()));
+            NodeConfig ledger = Keeper.ledgerAmong(start.config().sites().waiting());
+            new SiteFolders(start.cluster()).prepare(ledger);
+            keep(start, disk, ledger);
+        }
+    }
+
+    @SuppressWarnings("try") // The ledger's folder is only held, against the ledger itself.
+    private static void keep(NodeStart start, FileDisk disk, NodeConfig ledger) throws IOException {
+        EventLoop loop = start.loop();
+        try (FileDisk folder = FileDisk.lock(ledger.dataDir());
+                Connections connections =
+                        new Connections(start.key(), start.cluster().secrets().nodeTls(start.node()))) {
             RevokedKeys revoked = start.followRevocations();
             Keeper keeper = loop.call(() -> new Keeper(loop, start.config(), disk, start.key(), connections::node));
             start.watch().onGrowth(loop, keeper::onGrowth);

@@ -8,6 +8,7 @@ import io.kestrel.ledger.Ledger;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.site.FarLedgerWatch;
 import io.kestrel.platform.real.EventLoop;
+import io.kestrel.platform.real.disk.FileDisk;
 import java.io.IOException;
 import java.util.function.ToLongFunction;
 
@@ -16,10 +17,12 @@ final class LedgerProcess {
     private LedgerProcess() {}
 
     /** {@code isLeaving} says that a switchover is taking the venue from this ledger's site. */
+    @SuppressWarnings("try") // The folder is only held, against the keeper of its site.
     static void run(NodeStart start, boolean isLeaving) throws IOException {
         Cluster cluster = start.cluster();
         EventLoop loop = start.loop();
-        try (Connections connections =
+        try (FileDisk folder = FileDisk.lock(start.node().dataDir());
+ Connections connections =
                         new Connections(start.key(), cluster.secrets().nodeTls(start.node()));
                 Bus bus = cluster.busOver(connections)) {
             Sites sites = start.config().sites();

@@ -1,0 +1,38 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.config.ClusterEdits;
+import io.kestrel.config.Sites;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.process.NodeProcess;
+import io.kestrel.operations.process.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A ledger's folder has one writer at a time. */
+class LedgerFolderTest {
+    @Test
+    void inASwitchoverTheOldSitesKeeperDoesNotStartBesideItsLedger(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1 --standby")) {
+            local.ok("stop ledger-1");
+            Path file = Cluster.fileIn(dir);
+            Files.writeString(file, ClusterEdits.withMove(Files.readString(file), new Sites.Move(false, "standby")));
+            assertThat(starts(local.process("ledger-1"))).isTrue();
+
+            NodeProcess keeper = local.process("keeper-primary");
+            assertThat(starts(keeper)).as("the keeper starts").isFalse();
+            assertThat(keeper.log()).content().contains("ledger-1 is in use by another process");
+        }
+    }
+
+    private static boolean starts(NodeProcess process) throws IOException {
+        process.start();
+        assertThat(Await.until(TestCluster.PATIENCE, () -> !process.isRunning() || Ports.isListening(process.node()))).isTrue();
+        return process.isRunning();
+    }
+}
