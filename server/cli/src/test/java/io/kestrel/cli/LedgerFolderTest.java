@@ -32,7 +32,8 @@ class LedgerFolderTest {
 
     private static boolean starts(NodeProcess process) throws IOException {
         process.start();
-        assertThat(Await.until(TestCluster.PATIENCE, () -> !process.isRunning() || Ports.isListening(process.node()))).isTrue();
+        assertThat(Await.until(TestCluster.PATIENCE, () -> !process.isRunning() || Ports.isListening(process.node())))
+                .isTrue();
         return process.isRunning();
     }
 }

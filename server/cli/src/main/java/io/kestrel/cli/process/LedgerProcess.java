@@ -22,7 +22,7 @@ final class LedgerProcess {
         Cluster cluster = start.cluster();
         EventLoop loop = start.loop();
         try (FileDisk folder = FileDisk.lock(start.node().dataDir());
- Connections connections =
+                Connections connections =
                         new Connections(start.key(), cluster.secrets().nodeTls(start.node()));
                 Bus bus = cluster.busOver(connections)) {
             Sites sites = start.config().sites();

@@ -62,7 +62,8 @@ public final class Growth {
         new LoggedGroups(cluster).requireRunningAndInFile();
         requireLastFinished(cluster, kind);
         // A group starts new rules only once all its readers know them, so this covers the gateways and ledgers.
-        Upgraded.require(cluster, config.replicatedGroups(), Release.RULES, "a new group starts the newest rules at once");
+        Upgraded.require(
+                cluster, config.replicatedGroups(), Release.RULES, "a new group starts the newest rules at once");
         if (kind.equals("oms")) {
             new SmallerShares(cluster).requireRoom();
         }

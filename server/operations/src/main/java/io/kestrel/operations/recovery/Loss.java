@@ -1,6 +1,5 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.config.Sites;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
@@ -142,16 +141,7 @@ final class Loss {
 
     private void addChanges(String stream, long afterId, long lastId) throws IOException {
         addChanges(stream, new LostChanges(remains, stream, afterId, lastId));
-        // The keeper posts without the bus. Its ledger does not run, so only its own host can read it.
-        Sites sites = cluster.config().sites();
-        if (sites.hasStandby() && cluster.isLocal(sites.keeperAt(sites.standby()))) {
-            try (Cluster both = cluster.spanningSites()) {
-                Remains withStandby = new Remains(both, true);
-                addChanges(
-                        stream,
-                        new LostChanges(withStandby, stream, Math.max(afterId, lastId), withStandby.postedId(stream)));
-            }
-        }
+        LostChanges.atStandby(cluster, stream, Math.max(afterId, lastId)).ifPresent(later -> addChanges(stream, later));
     }
 
     private void addChanges(String stream, LostChanges changes) {

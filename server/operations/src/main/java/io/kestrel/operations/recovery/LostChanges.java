@@ -1,6 +1,8 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.config.Sites;
 import io.kestrel.oms.sessions.BrokerClaim;
+import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Reader;
@@ -40,6 +42,18 @@ final class LostChanges {
             lines.add(stream + ": " + unnamed + " more changes, through ID " + lastId);
         }
         unread.forEach(range -> lines.add(stream + ": " + range + ", which neither the bus nor a ledger can supply"));
+    }
+
+    /** The keeper posts without the bus. Its ledger does not run, so only its own host can read it. */
+    static Optional<LostChanges> atStandby(Cluster cluster, String stream, long afterId) throws IOException {
+        Sites sites = cluster.config().sites();
+        if (!sites.hasStandby() || !cluster.isLocal(sites.keeperAt(sites.standby()))) {
+            return Optional.empty();
+        }
+        try (Cluster both = cluster.spanningSites()) {
+            Remains remains = new Remains(both, true);
+            return Optional.of(new LostChanges(remains, stream, afterId, remains.postedId(stream)));
+        }
     }
 
     /** A line for each transfer, revocation and other change, and for each part that nobody can supply. */

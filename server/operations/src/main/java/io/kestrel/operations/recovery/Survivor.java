@@ -168,9 +168,21 @@ public final class Survivor {
         }
     }
 
-    /** No other group acts on a change, so the member can go on without it, from the published tail and a new opening. */
     private List<String> lostChanges(Positions own) throws IOException {
         String stream = Streams.changes(Streams.source(group));
+        List<String> lines = new ArrayList<>(lostPublished(stream, own));
+        long knownId = givenUp.isEmpty()
+                ? own.output(stream).last().id()
+                : givenUp.get(0).tail().id();
+        LostChanges.atStandby(cluster, stream, knownId).ifPresent(later -> {
+            lines.addAll(later.lines());
+            revoked.addAll(later.revoked());
+        });
+        return lines;
+    }
+
+    /** No other group acts on a change, so the member can go on without it, from the published tail and a new opening. */
+    private List<String> lostPublished(String stream, Positions own) throws IOException {
         long heldId = own.output(stream).last().id();
         givenUp = others.values().stream()
                 .flatMap(other -> other.inputs().stream())

@@ -1,0 +1,58 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A recovery names the changes that were confirmed while the bus was down. */
+class UnpublishedChangesTest {
+    private static final String PAYOUT = "withdraw --account 1 --asset 0 --amount 7 --id payout";
+
+    @TempDir
+    private Path dir;
+
+    @Test
+    void aForcedAdmissionNamesThoseInTheStandbysLedgerAndKeepsTheirRevocations() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            Disks disks = new Disks(local, dir);
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id saved");
+            Path stale = disks.copyOf("oms-1-a");
+            local.ok("stop bus-1-a");
+            for (String change : List.of("revoke trade 1 --serial 1", PAYOUT)) {
+                assertThat(Await.until(
+                                TestCluster.PATIENCE, () -> local.run(change).exit() == 0))
+                        .isTrue();
+            }
+            NodeConfig farLedger = local.process("ledger-standby-1").node();
+            String payouts = "SELECT COUNT(*) FROM changes WHERE name = 'payout'";
+            assertThat(Await.until(TestCluster.PATIENCE, () -> KeeperFaultsTest.number(farLedger, payouts) > 0))
+                    .isTrue();
+            local.ok("stop oms-1-a");
+            local.ok("start bus-1-a");
+            local.leaderOf("bus-1");
+
+            assertThat(String.join("\n", disks.force("oms-1-a", stale)))
+                    .containsOnlyOnce("transfer payout")
+                    .doesNotContain("transfer saved");
+
+            try (Cluster cluster = local.open()) {
+                assertThat(Await.until(
+                                TestCluster.PATIENCE,
+                                () -> cluster.venue()
+                                                .groups()
+                                                .get(0)
+                                                .revocations()
+                                                .size()
+                                        == 1))
+                        .isTrue();
+            }
+        }
+    }
+}
