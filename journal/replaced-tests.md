@@ -376,6 +376,8 @@ Another model that wrote none of them read the changes from fa20cc65 to 0fb0e44b
 | `audit/two-sites` | Yes | `keeper-primary` is now delayed too |
 | The others | Yes | Arguments, visibility or a comment |
 
+Not yet checked by a second model: `UpgradeGateTest.whatNeedsNewerRules...` expects its refusal to name `oms-1`, which is now asked first, in place of `matching-1`.
+
 ## Seen to fail once
 
 Both ran on three busy cores.

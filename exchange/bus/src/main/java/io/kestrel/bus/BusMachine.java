@@ -112,6 +112,13 @@ public final class BusMachine implements Machine {
                         .toList();
     }
 
+    /** An empty bus has a guest's stream too, once it has adopted the name of a consumer. */
+    public boolean hasHadGuestMessages() {
+        return cursors.keySet().stream()
+                .anyMatch(stream ->
+                        BusCall.isGuestStream(stream) && outboxes.named(stream).lastId() > 0);
+    }
+
     /** Where a guest's stream ends, as order management knows. */
     public Position usedThrough(String stream) {
         return adopted.endOf(stream);

@@ -13,6 +13,7 @@ import io.kestrel.operations.recovery.BusRepair;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Generations;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,6 +86,43 @@ class GuestConsumerTest {
                 assertThat(GuestPublisher.publishOne(cluster, PRICES)).isEqualTo(firstId + 1);
                 local.ok("verify");
             }
+        }
+    }
+
+    @Test
+    void norWhenTheBackupIsThePreviousReleasesAndNamesAConsumer(@TempDir Path dir) throws IOException {
+        PreviousRelease old = new PreviousRelease("0.5.0");
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
+            Path backup = dir.resolve("backup");
+            Files.createDirectory(local.dir());
+            Upgrades.create(old, local, " --replicas 1");
+            Path program = Files.writeString(dir.resolve("Register.java"), """
+                    public class Register {
+                        public static void main(String[] args) throws Exception {
+                            try (var cluster = io.kestrel.operations.Cluster.open(java.nio.file.Path.of(args[0]))) {
+                                io.kestrel.client.StreamConsumer.open(cluster.bus(), "prices", "risk").close();
+                            }
+                        }
+                    }
+                    """);
+            old.runProgram(program, Cluster.fileIn(local.dir()).toString()).lines();
+            old.ok(local, "backup --to " + backup);
+            old.ok(local, "down");
+            assertThat(startAndPublish(local)).isEqualTo(1);
+            local.ok("down");
+
+            local.ok("restore --bus-lost --accept-data-loss --from " + backup);
+
+            assertThat(startAndPublish(local)).isGreaterThan(1);
+        }
+    }
+
+    private static long startAndPublish(TestCluster local) throws IOException {
+        local.ok("up");
+        Upgrades.awaitNewestRules(local, "oms-1");
+        local.ok("repair-bus");
+        try (Cluster cluster = local.open()) {
+            return GuestPublisher.publishOne(cluster, PRICES);
         }
     }
 

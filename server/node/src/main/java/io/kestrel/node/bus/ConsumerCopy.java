@@ -230,8 +230,8 @@ final class ConsumerCopy {
         } else if (own.version() == 0 && omsHasVersions && mayAdopt()) {
             keep(caller, own.first(platform.epochMillis()), theirs, () -> {});
         } else if (mayStartEnds(own)) {
-            boolean hasGuests = bus().streams().stream().anyMatch(BusCall::isGuestStream);
-            keep(caller, own.reaching(List.of()).afterRecovery(omsRecovery, hasGuests), theirs, () -> {});
+            boolean remembers = bus().hasHadGuestMessages();
+            keep(caller, own.reaching(List.of()).afterRecovery(omsRecovery, remembers), theirs, () -> {});
         } else if (changeIsNext && !waiting.isEmpty()) {
             changeIsNext = false;
             change(caller, waiting.getFirst(), own, theirs);
