@@ -378,6 +378,12 @@ Another model that wrote none of them read the changes from fa20cc65 to 0fb0e44b
 
 Not yet checked by a second model: `UpgradeGateTest.whatNeedsNewerRules...` expects its refusal to name `oms-1`, which is now asked first, in place of `matching-1`.
 
+Nor have these two, which were changed after they failed:
+
+- **Seed 809** reported funded orders that never reached matching. The one message left over was a `Restrict`, which order management sent after the run had drained, while the balances were read. The first guess, a question about matching's time, was wrong.
+  The audit now waits until matching has answered all that it was sent. Its checks are the same, and a message that never arrives still fails.
+- **`WallClockTest.aCorrectionThatNoEntryShows...`** needs a log with no entry after the correction, and the fix of pulse-4 logs one. It now pauses order management meanwhile. It still fails without the fix of pulse-5.
+
 ## Seen to fail once
 
 Both ran on three busy cores.

@@ -133,10 +133,13 @@ class WallClockTest {
         hosts.forEach(host -> host.jumpWallClock(YEAR_MS));
         scenario.waitSeconds(3);
         long lastIndex = scenario.statusOf(leader).lastIndex();
+        // Its calls would have the correction logged.
+        scenario.group("oms-1").hosts().forEach(SimHost::pause);
         hosts.forEach(host -> host.jumpWallClock(-YEAR_MS));
         scenario.waitSeconds(2);
         assertThat(scenario.statusOf(leader).lastIndex()).isEqualTo(lastIndex);
         hosts.forEach(SimHost::pause);
+        scenario.group("oms-1").hosts().forEach(SimHost::resume);
         scenario.cut(scenario.awaitLeader("oms-1"), "matching-1");
         scenario.exchange.traders().send(100);
         scenario.world.runFor(3_100 * World.MILLIS);

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -290,6 +291,10 @@ public final class Exchange {
                 () -> accounts.stream()
                         .filter(account -> account.account() <= ExchangeSize.ACCOUNTS)
                         .allMatch(account -> records.get(account.account() - 1).lastReport() == account.lastReport()));
+        // Order management may have sent a directive of its own accord meanwhile.
+        await(
+                "matching has answered all that it was sent",
+                () -> areConsumed(List.of("orders", "receipts", "results")::contains));
         FinalAudit audit = new FinalAudit(wiretap, records, shape.omsGroups());
         audit.check(shape.matchingGroups(), deposits, balances);
         return audit;
@@ -302,14 +307,16 @@ public final class Exchange {
     }
 
     private boolean isDrained() {
-        if (!groups.values().stream().allMatch(Group::isLevel) || hasOrdersToExpire()) {
-            return false;
-        }
+        return groups.values().stream().allMatch(Group::isLevel) && !hasOrdersToExpire() && areConsumed(kind -> true);
+    }
+
+    private boolean areConsumed(Predicate<String> kinds) {
         List<NodeStatus> leaders = leaders();
         List<NodeStatus.Input> inputs =
                 leaders.stream().flatMap(status -> status.inputs().stream()).toList();
         return leaders.stream()
                 .flatMap(status -> status.outputs().stream())
+                .filter(output -> kinds.test(Streams.kind(output.name())))
                 .allMatch(output -> isConsumed(output, inputs));
     }
 
