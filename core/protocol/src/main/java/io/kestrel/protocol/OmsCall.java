@@ -233,6 +233,10 @@ public sealed interface OmsCall {
     @Tag(20)
     record GetOrder(int account, long request) implements Query {}
 
+    /** Answered with {@link OmsReply.Waiting}. Start with zeros, and go on with that reply's {@code next}. */
+    @Tag(28)
+    record GetWaiting(int account, int matchingGroup, long afterPlace) implements Query {}
+
     /** Answered with {@link OmsReply.Totals}. Start with zeros, and go on with that reply's {@code next}. */
     @Tag(21)
     record GetTotals(int section, int row) implements Query {}

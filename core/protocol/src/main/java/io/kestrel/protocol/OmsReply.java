@@ -163,6 +163,9 @@ public sealed interface OmsReply {
      * Orders by request number, as of the account's report {@code lastReport} and ID {@code streamId} of the reports
      * stream. Those whose "accepted" is still to come are included. Reports carry an order's whole state, so a trader
      * may read later pages at later times and then apply every report after the first page's.
+     *
+     * @param amends the requests to amend these orders whose results have yet to come
+     * @param listsWaiting whether every member of the group can read a {@link OmsCall.GetWaiting}
      */
     @Tag(6)
     record OpenOrders(
@@ -171,12 +174,17 @@ public sealed interface OmsReply {
             long streamId,
             List<Order> orders,
             boolean more,
-            @Since(6) Restores restores)
+            @Since(6) Restores restores,
+            @Since(6) List<Long> amends, @Since(6) boolean listsWaiting)
             implements OmsReply {
         public OpenOrders(long lastRequest, long lastReport, long streamId, List<Order> orders, boolean more) {
-            this(lastRequest, lastReport, streamId, orders, more, Restores.NONE);
+            this(lastRequest, lastReport, streamId, orders, more, Restores.NONE, List.of(), false);
         }
     }
+
+    /** Some of an account's requests that wait for matching, as of its report {@code lastReport}. Any page may be empty. */
+    @Tag(28)
+    record Waiting(long lastReport, List<Long> requests, boolean more, OmsCall.GetWaiting next) implements OmsReply {}
 
     /** An open order. The fields mean what they do in a {@link Report}. */
     record Order(

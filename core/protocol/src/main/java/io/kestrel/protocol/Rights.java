@@ -159,6 +159,7 @@ public final class Rights {
         if (call instanceof OmsCall.GetBalances
                 || call instanceof OmsCall.GetOpenOrders
                 || call instanceof OmsCall.GetOrder
+                || call instanceof OmsCall.GetWaiting
                 || call instanceof OmsCall.GetFees
                 || call instanceof OmsCall.GetWatch
                 || call instanceof OmsCall.GetNumbers

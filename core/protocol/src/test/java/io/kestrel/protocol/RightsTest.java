@@ -14,7 +14,7 @@ class RightsTest {
     private static final String ANY_CALLER = "Call Credit GetMemory GetRules GetStatus Unsubscribe Watch";
     private static final String PUBLIC = " GetAssets GetCapacities GetInstruments GetRevocations GetVenue";
     private static final String ACCOUNTS =
-            " GetAccounts GetBalances GetFees GetNumbers GetOpenOrders GetOrder GetWatch";
+            " GetAccounts GetBalances GetFees GetNumbers GetOpenOrders GetOrder GetWaiting GetWatch";
 
     @Test
     void aGatewayTradesAndReadsWhatTradersMay() {

@@ -63,13 +63,13 @@ record ExecutionReports(Tickets tickets, Replies replies) {
 
     /** Brings a ticket up to date after lost reports. {@code state} is its open order, if it has one. */
     @Nullable
-    Reply reconcile(Ticket ticket, OmsReply.@Nullable Order state) {
+    Reply reconcile(Ticket ticket, OmsReply.@Nullable Order state, boolean awaitsReplace) {
         if (state != null) {
             if (!ticket.isOrder()) {
                 ticket.enter(tickets.get(ticket.request.target));
             }
             ticket.update(state);
-            Ticket replace = tickets.unfinished(ticket.amendment);
+            Ticket replace = awaitsReplace ? null : tickets.unfinished(ticket.amendment);
             if (replace != null
                     && replace.request.action == Action.AMEND
                     && replace.request.price == state.price()
@@ -81,6 +81,12 @@ record ExecutionReports(Tickets tickets, Replies replies) {
             ticket.givenUp = !ticket.isOrder();
         }
         tickets.put(ticket);
+        return status(ticket);
+    }
+
+    /** That of a ticket's order, if it has entered one. */
+    @Nullable
+    Reply status(Ticket ticket) {
         return ticket.isOrder() ? replies.execution(ticket, ExecType.ORDER_STATUS) : null;
     }
 
@@ -257,7 +263,12 @@ record ExecutionReports(Tickets tickets, Replies replies) {
 
     /** This session's request that named the order, if that is why it changed. */
     private @Nullable Ticket causeOf(Report report) {
-        tickets.takeUp(report.cause);
+        Ticket named = tickets.takeUp(report.cause);
+        if (named != null && named.request.hasTarget() && !named.accepted) {
+            // Its answer has been lost.
+            named.accepted = true;
+            tickets.put(named);
+        }
         Ticket next = tickets.nextAimedAt(report.request);
         if (next == null) {
             return null;

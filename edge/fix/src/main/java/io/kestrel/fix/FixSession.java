@@ -1,5 +1,8 @@
 package io.kestrel.fix;
 
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
@@ -70,6 +73,9 @@ final class FixSession extends ApplicationAdapter {
     private final ArrayDeque<Ticket> carriedOver = new ArrayDeque<>();
 
     private final Map<Long, OmsReply.Order> snapshot = new TreeMap<>();
+    /** The requests whose answers will follow the snapshot that is being gathered. */
+    private final Set<Long> pending = new HashSet<>();
+
     private @Nullable Engine engine;
     private LongUnaryOperator deadlineSince = sinceNs -> 0;
     private Runnable tellStates = () -> {};
@@ -102,6 +108,8 @@ final class FixSession extends ApplicationAdapter {
         if (restored || !store.handover.remembersAll()) {
             tickets.doubt();
         }
+        tickets.onReport(store.reports().lastReport());
+        tickets.expectAnswersThrough(loggedOn.lastReport());
         this.memos = new Memos(sessionNotes, room, store, tickets);
         Replies replies = new Replies(arrival.account(), arrival.generation(), arrival.restores(), listings, store);
         this.executions = new ExecutionReports(tickets, replies);
@@ -180,6 +188,7 @@ final class FixSession extends ApplicationAdapter {
             send(message);
         }
         store.cover(new ReportCursor(report.number, streamId));
+        tickets.onReport(report.number);
         if (report.outcome == Outcome.OVERLOADED && room.isAmple()) {
             room.doubt();
             sessionNotes.nextSave();
@@ -229,6 +238,12 @@ final class FixSession extends ApplicationAdapter {
         chores.add(() -> send(Replies.news(headline, lines)));
     }
 
+    /** See {@link io.kestrel.gateway.session.TraderPort#onPending}. */
+    void onPending(List<Long> requests, long lastReport) {
+        requests.stream().filter(number -> tickets.unfinished(number) != null).forEach(pending::add);
+        tickets.expectAnswersThrough(lastReport);
+    }
+
     void onSnapshot(TraderMessage.Snapshot part) {
         DropCopy copy = dropCopy;
         if (copy != null) {
@@ -248,11 +263,16 @@ final class FixSession extends ApplicationAdapter {
             snapshotSave = sessionNotes.nextSave();
             tickets.unfinished().headMap(part.lastRequest(), true).forEach((number, ticket) -> {
                 OmsReply.Order state = snapshot.get(number);
-                chores.add(() -> send(executions.reconcile(ticket, state)));
+                boolean isPending = pending.contains(number);
+                boolean awaitsReplace = pending.contains(ticket.amendment);
+                chores.add(() -> send(
+                        isPending ? executions.status(ticket) : executions.reconcile(ticket, state, awaitsReplace || ticket.amendment > part.lastRequest())));
             });
             snapshot.clear();
+            pending.clear();
             chores.add(() -> {
                 store.cover(new ReportCursor(part.lastReport(), part.streamId()));
+                tickets.onReport(part.lastReport());
                 sessionNotes.nextSave();
             });
         }

@@ -203,7 +203,7 @@ final class OrderEntry {
     /** OrderQty is the new total, fills included. Only matching knows what has filled, so it does the subtraction. */
     private void amend(Ticket ticket, Ticket order, OrderTerms terms) throws Rejection {
         Rejection.unless(
-                tickets.unfinished(order.amendment) == null,
+                !tickets.mayBePending(order.amendment),
                 CxlRejReason.ORDER_ALREADY_IN_PENDING_CANCEL_OR_PENDING_REPLACE_STATUS,
                 "an earlier replace is pending");
         Rejection.unless(
@@ -271,7 +271,7 @@ final class OrderEntry {
     private void answerAgain(Ticket massCancel) {
         if (massCancel.accepted) {
             answers.accept(replies.massCancelReport(massCancel));
-        } else if (massCancel.done) {
+        } else if (!tickets.mayBePending(massCancel.number())) {
             answers.accept(replies.massCancelReject(
                     massCancel, Replies.MASS_CANCEL_REFUSED, "it was refused before, or its report is lost"));
         }

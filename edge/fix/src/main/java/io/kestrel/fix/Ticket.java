@@ -56,7 +56,7 @@ final class Ticket {
     long sequence;
     /** Whether nothing more will be reported about it. */
     boolean done;
-    /** It is done only because reports were lost, so it may in truth be waiting for matching. */
+    /** It is done only because reports were lost, so its answer may yet come. */
     boolean givenUp;
 
     /** The first request of the order's chain of replaces. Zero until a replace has entered its order. */

@@ -42,6 +42,10 @@ final class Tickets {
     /** Spares nearly every report a search among the finished tickets. */
     private long lastGivenUp = -1;
 
+    private long lastReport;
+    /** A report through this one may answer a request that was given up. */
+    private long lastAnswerToGivenUp;
+
     private boolean inDoubt;
 
     private record Aim(long target, long number) {}
@@ -177,6 +181,21 @@ final class Tickets {
             put(ticket);
         }
         return unfinished.get(number);
+    }
+
+    void onReport(long number) {
+        lastReport = number;
+    }
+
+    /** A snapshot is read over some time, so it may count requests as answered whose reports follow it. */
+    void expectAnswersThrough(long report) {
+        lastAnswerToGivenUp = report;
+    }
+
+    /** Whether a report may yet answer this request. */
+    boolean mayBePending(long number) {
+        Ticket ticket = number <= lastGivenUp && lastReport < lastAnswerToGivenUp ? get(number) : unfinished(number);
+        return ticket != null && (!ticket.done || ticket.givenUp);
     }
 
     /** Remembers a request that the gateway has rejected, and the order that it named. */

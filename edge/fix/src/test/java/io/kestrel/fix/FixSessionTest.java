@@ -513,25 +513,54 @@ class FixSessionTest {
         assertAre(firm.send("G", "55=I1 54=1 40=2 44=1 38=5 11=a3 41=a2").read("9"));
     }
 
-    @Test
-    void requestsThatAreStillPendingAfterLostReportsAreTreatedAsPending() throws Exception {
+    /** Order a rests. Its replace, order b and a mass cancel have no answers when the snapshot begins. */
+    private void loseReportsWith(List<Long> pending, long laterReports) throws Exception {
         firm.logOn(RESET).buy("11=a").read("");
         firm.answer(ACCEPTED);
-        firm.send("G", "55=I1 54=1 40=2 44=1 38=6 11=a2 41=a").buy("11=b").read("");
-        firm.lastRequest = 3;
-        firm.keeper.onApplied(3);
+        firm.send("G", "55=I1 54=1 40=2 44=1 38=6 11=a2 41=a").buy("11=b").send("q", "11=m 530=7").read("");
+        firm.lastRequest = 4;
+        firm.keeper.onApplied(4);
         firm.conversation().onReportsLost();
+        firm.conversation().onPending(pending, ++firm.lastReport + laterReports);
         var open = List.of(new OmsReply.Order(1, 1, true, 1, 1, 0, 0), new OmsReply.Order(3, 1, true, 1, 1, 0, 0));
         firm.conversation()
-                .onSnapshot(new TraderMessage.Snapshot(3, ++firm.lastReport, 0, open, List.of(), false, List.of()));
+                .onSnapshot(new TraderMessage.Snapshot(4, firm.lastReport, 0, open, List.of(), false, List.of()));
+    }
 
-        String status = firm.read("8").get(1).get(39);
-        var rejections = firm.send("G", "55=I1 54=1 40=2 44=1 38=5 11=a3 41=a").read("9");
+    private List<Map<Integer, String>> replaceAgainAndRepeatMassCancel() {
+        return firm.send("G", "55=I1 54=1 40=2 44=1 38=5 11=a3 41=a").send("q", "97=Y 11=m 530=7").read("9r");
+    }
 
-        KnownBug.expectFailure(
-                "doors-12", "but was: \"0\"", () -> assertThat(status).isEqualTo("A"));
-        KnownBug.expectFailure(
-                "doors-12", "not to be empty", () -> assertThat(rejections).isNotEmpty());
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void requestsThatAreStillPendingAfterLostReportsAreTreatedAsPending(boolean answerIsLost, boolean reconnects)
+            throws Exception {
+        loseReportsWith(List.of(2L, 3L, 4L), 0);
+        assertAre(firm.read("8"), "150=I 11=a 39=0", "150=I 11=b 39=A 37=NONE");
+        if (reconnects) {
+            firm.logOn("").read("");
+        }
+
+        assertAre(replaceAgainAndRepeatMassCancel(), "35=9 11=a3 102=3");
+        if (!answerIsLost) {
+            firm.report(reportOf(ACCEPTED, 2, 0));
+        }
+        firm.report(reportOf(Report.Kind.AMENDED, 1, 2));
+        firm.report(reportOf(ACCEPTED, 3, 0));
+        firm.report(reportOf(ACCEPTED, 4, 0));
+
+        assertAre(firm.read("8r"), "150=5 11=a2 41=a", "150=0 11=b 39=0", "35=r 11=m 531=7");
+    }
+
+    @Test
+    void aRequestThatMayHaveBeenAnsweredDuringTheSnapshotIsPendingUntilThoseReportsHaveCome() throws Exception {
+        loseReportsWith(List.of(), 1);
+        firm.read("");
+
+        assertAre(replaceAgainAndRepeatMassCancel(), "35=9 11=a3 102=3");
+        firm.report(reportOf(ACCEPTED, 3, 0));
+
+        assertAre(replaceAgainAndRepeatMassCancel(), "35=r 11=m 531=0");
     }
 
     private static Report reportOf(Report.Kind kind, long request, long cause) {

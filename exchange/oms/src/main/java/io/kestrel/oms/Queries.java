@@ -111,6 +111,8 @@ final class Queries {
             return state.accounts.isPlaced(get.account()) ? openOrders(get) : unknown(get.account());
         } else if (query instanceof OmsCall.GetOrder get) {
             return state.accounts.isPlaced(get.account()) ? orderState(get) : unknown(get.account());
+        } else if (query instanceof OmsCall.GetWaiting get) {
+            return state.accounts.isPlaced(get.account()) ? waiting(get) : unknown(get.account());
         } else if (query instanceof OmsCall.GetTotals get) {
             return totals.page(get);
         } else if (query instanceof OmsCall.GetNotes get) {
@@ -331,9 +333,11 @@ final class Queries {
     private OmsReply openOrders(OmsCall.GetOpenOrders get) {
         int slot = state.accounts.slot(get.account());
         List<Order> page = new ArrayList<>();
+        List<Long> amends = new ArrayList<>();
         int order = state.orders.firstAfter(slot, get.afterRequest());
         for (; order != Pool.NONE && page.size() < PAGE_ITEMS; order = state.orders.next(order)) {
             page.add(describe(slot, order));
+            state.amends.listRequests(state.orders.view(order), amends);
         }
         return new OmsReply.OpenOrders(
                 state.accounts.get(slot, Accounts.LAST_REQUEST),
@@ -341,7 +345,27 @@ final class Queries {
                 reporter.lastId(),
                 page,
                 order != Pool.NONE,
-                state.restored.of(slot));
+                state.restored.of(slot),
+                amends, state.venue.hasRules6());
+    }
+
+    private OmsReply waiting(OmsCall.GetWaiting get) {
+        int slot = state.accounts.slot(get.account());
+        long lastReport = state.accounts.get(slot, Accounts.LAST_REPORT);
+        List<Integer> groups = state.venue.matchingGroups().stream()
+                .filter(matching -> matching >= get.matchingGroup())
+                .sorted()
+                .toList();
+        List<Long> page = new ArrayList<>();
+        for (int matching : groups) {
+            long after = matching == get.matchingGroup() ? get.afterPlace() : 0;
+            long place = state.sent.listWaiting(matching, slot, after, MOST_SEARCHED / groups.size(), PAGE_ITEMS, page);
+            if (place != 0 || page.size() == PAGE_ITEMS) {
+                var next = new OmsCall.GetWaiting(get.account(), place == 0 ? matching + 1 : matching, place);
+                return new OmsReply.Waiting(lastReport, page, true, next);
+            }
+        }
+        return new OmsReply.Waiting(lastReport, page, false, get);
     }
 
     private OmsReply orderState(OmsCall.GetOrder get) {

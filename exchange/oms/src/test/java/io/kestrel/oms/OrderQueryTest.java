@@ -1,5 +1,7 @@
 package io.kestrel.oms;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.OmsCall;
@@ -38,6 +40,49 @@ class OrderQueryTest {
         assertThat(oms.query(new OmsCall.GetOrder(1, refused), OmsReply.OrderState.class)
                         .outcome())
                 .isEqualTo(Outcome.TOO_OLD);
+    }
+
+    @Test
+    void allWaitingRequestsAreListedPageByPage() {
+        long resting = trader.buy(1, 1, 1);
+        exchange.drain();
+        trader.send(1_000, () -> trader.order(1, true, 1, 1));
+        long refused = trader.buy(1, 0, 1);
+        trader.send(1_500, () -> trader.order(2, true, 1, 1));
+        long last = trader.buy(2, 1, 1);
+
+        assertThat(waiting())
+                .isEqualTo(LongStream.rangeClosed(resting + 1, last).filter(number -> number != refused).boxed().toList());
+        exchange.drain();
+        assertThat(waiting()).isEmpty();
+    }
+
+    @Test
+    void anAmendIsListedUntilItsResultHasCome() {
+        long resting = trader.buy(1, 1, 1);
+        exchange.drain();
+        long amend = trader.amend(resting, 2, 1);
+        exchange.match(oms, 1, Integer.MAX_VALUE);
+        exchange.deliver("receipts-1-1", oms, Integer.MAX_VALUE);
+
+        assertThat(waiting()).isEmpty();
+        assertThat(amends()).containsExactly(amend);
+        exchange.drain();
+        assertThat(amends()).isEmpty();
+    }
+
+    private List<Long> amends() {
+        return oms.query(new OmsCall.GetOpenOrders(1, 0), OmsReply.OpenOrders.class).amends();
+    }
+
+    private List<Long> waiting() {
+        OmsReply.Waiting page = oms.query(new OmsCall.GetWaiting(1, 0, 0), OmsReply.Waiting.class);
+        List<Long> all = new ArrayList<>(page.requests());
+        while (page.more()) {
+            page = oms.query(page.next(), OmsReply.Waiting.class);
+            all.addAll(page.requests());
+        }
+        return all;
     }
 
     private Stage[] stagesOf(long... requests) {

@@ -32,15 +32,31 @@ final class SnapshotSender {
     /** Reports carry an order's whole state, so those after {@code from} correct whatever the pages show. */
     private void onOrders(Point from, OmsReply.OpenOrders page) {
         send(from, page.orders(), List.of(), List.of(), true);
+        if (port.tracksRequests()) {
+            port.onPending(page.amends(), page.lastReport());
+        }
         if (page.more()) {
             long last = page.orders().get(page.orders().size() - 1).request();
             ask(
                     new OmsCall.GetOpenOrders(session.account(), last),
                     OmsReply.OpenOrders.class,
                     next -> onOrders(from, next));
+        } else if (port.tracksRequests() && page.listsWaiting()) {
+            askWaiting(from, new OmsCall.GetWaiting(session.account(), 0, 0));
         } else {
             askBalances(from, OmsCall.GetBalances.of(session.account()));
         }
+    }
+
+    private void askWaiting(Point from, OmsCall.GetWaiting query) {
+        ask(query, OmsReply.Waiting.class, page -> {
+            port.onPending(page.requests(), page.lastReport());
+            if (page.more()) {
+                askWaiting(from, page.next());
+            } else {
+                askBalances(from, OmsCall.GetBalances.of(session.account()));
+            }
+        });
     }
 
     private void askBalances(Point from, OmsCall.GetBalances query) {

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.session;
 
+import java.util.List;
 import io.kestrel.client.ReportCursor;
 import io.kestrel.gateway.session.submit.Pausable;
 import io.kestrel.protocol.Reader;
@@ -45,6 +46,17 @@ public interface TraderPort extends Pausable {
     default boolean replaysAllThatIsKept() {
         return false;
     }
+
+    /** Whether the format keeps each request until it is answered, and so needs {@link #onPending}. */
+    default boolean tracksRequests() {
+        return false;
+    }
+
+    /**
+     * Comes before a snapshot's last part, any number of times. Between them, the calls name all requests that are unanswered after
+     * the account's report {@code lastReport}, and the amends of open orders that have no result by then.
+     */
+    default void onPending(List<Long> requests, long lastReport) {}
 
     /** Where reports were to go on after the latest snapshot, if the format keeps that over connections. */
     default Point unfinishedSnapshot() {

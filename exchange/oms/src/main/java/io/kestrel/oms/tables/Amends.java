@@ -1,5 +1,6 @@
 package io.kestrel.oms.tables;
 
+import java.util.List;
 import io.kestrel.oms.runs.Incoming;
 import io.kestrel.oms.runs.Run;
 import io.kestrel.oms.runs.Worklist;
@@ -151,6 +152,13 @@ public final class Amends {
             oldest = request(amend) < request(oldest) ? amend : oldest;
         }
         return oldest;
+    }
+
+    /** Lists the numbers of an order's amends that are on their way. */
+    public void listRequests(long orderAddress, List<Long> requests) {
+        for (int amend = dearest(orderAddress); amend != Pool.NONE; amend = cheaper(amend)) {
+            requests.add(request(amend));
+        }
     }
 
     int countFor(long orderAddress) {

@@ -1,5 +1,6 @@
 package io.kestrel.oms.tables;
 
+import java.util.List;
 import static io.kestrel.state.Fields.getLong;
 
 import io.kestrel.protocol.Instrument;
@@ -170,12 +171,39 @@ public final class SentRequests {
         for (long left = Math.min(waiting, limit); left > 0; left--, entry = after(entry, 1)) {
             // An account's numbers rise along a queue.
             if ((int) entries.get(entry + SLOT) == slot && entries.get(entry + NUMBER) >= number) {
-                boolean needed =
-                        (entries.get(entry + SLOT) & IS_PART) == 0 || partsLeft.find(slot, number) != Pool.NONE;
-                return entries.get(entry + NUMBER) == number && needed ? Wait.WAITING : Wait.NOT_WAITING;
+                return entries.get(entry + NUMBER) == number && isUnanswered(entry) ? Wait.WAITING : Wait.NOT_WAITING;
             }
         }
         return waiting > limit ? Wait.UNKNOWN : Wait.NOT_WAITING;
+    }
+
+    /**
+     * Lists an account's requests that wait for a group's receipt. It stops once it has read {@code mostRead} entries or listed
+     * {@code mostListed}, and returns the last place that it has read, or zero at the queue's end.
+     */
+    public long listWaiting(int group, int slot, long afterPlace, int mostRead, int mostListed, List<Long> requests) {
+        long end = lastAnswered(group) + waiting(group);
+        long start = Math.min(Math.max(afterPlace, lastAnswered(group)), end);
+        long place = lastAnswered(group);
+        int entry = (int) queues.get(group, FIRST_WAITING);
+        while (place < start) {
+            int leap = (int) Math.min(start - place, leftInChunk(entry));
+            entry = after(entry, leap);
+            place += leap;
+        }
+        for (; place < Math.min(end, start + mostRead) && requests.size() < mostListed; place++) {
+            if ((int) entries.get(entry + SLOT) == slot && entries.get(entry + NUMBER) > 0 && isUnanswered(entry)) {
+                requests.add(entries.get(entry + NUMBER));
+            }
+            entry = after(entry, 1);
+        }
+        return place == end ? 0 : place;
+    }
+
+    /** A copy still waits after another group has answered its request. */
+    private boolean isUnanswered(int entry) {
+        long slot = entries.get(entry + SLOT);
+        return (slot & IS_PART) == 0 || partsLeft.find((int) slot, entries.get(entry + NUMBER)) != Pool.NONE;
     }
 
     /** How long the run of the oldest waiting entries is, given that at least {@code limit} wait. */
