@@ -197,7 +197,7 @@ final class Engine {
             }
             Message message = MessageUtils.parse(session, text);
             holdIfLogout(message);
-            noteWait(message.getHeader());
+            noteWait(message.getHeader(), text.length());
             if (isWorthQueueing(message)) {
                 noteIfEarly(message);
                 allowForWait(message.getHeader());
@@ -226,7 +226,7 @@ final class Engine {
                     || !order.fields().is(TargetCompID.FIELD, venueId)) {
                 return false;
             }
-            waitingSinceMs = waits.sinceMs(order.sentMs(), waitingSinceMs, receivedMs);
+            waitingSinceMs = waits.sinceMs(text.length(), order.sentMs(), waitingSinceMs, receivedMs);
             taker.take(order.fields());
         } catch (FieldNotFound | IncorrectTagValue | UnsupportedMessageType e) {
             waitingSinceMs = emptyMs;
@@ -295,9 +295,15 @@ final class Engine {
         return asDuplicate(reset);
     }
 
-    void sendTestRequest(String id) {
-        timed().generateTestRequest(id);
+    /** Its ID is the prefix and the number, which must be higher than any before. */
+    void sendTestRequest(String prefix, long number) {
+        waits.onQuestion(number, clock.steadyMs());
+        timed().generateTestRequest(prefix + number);
         settle();
+    }
+
+    void onTestAnswer(long number, Message heartbeat) throws FieldNotFound {
+        waits.onAnswer(number, epochMs(heartbeat.getHeader().getUtcTimeStamp(SendingTime.FIELD)), receivedMs);
     }
 
     boolean isLoggedOn() {
@@ -402,10 +408,10 @@ final class Engine {
         return message.toString();
     }
 
-    private void noteWait(Message.Header header) {
+    private void noteWait(Message.Header header, int bytes) {
         try {
             long sentMs = epochMs(header.getUtcTimeStamp(SendingTime.FIELD));
-            waitingSinceMs = waits.sinceMs(sentMs, waitingSinceMs, receivedMs);
+            waitingSinceMs = waits.sinceMs(bytes, sentMs, waitingSinceMs, receivedMs);
         } catch (FieldNotFound | FieldException malformed) {
             // The library rejects it.
         }

@@ -368,7 +368,9 @@ final class FixSession extends ApplicationAdapter {
             case MsgType.HEARTBEAT -> {
                 String answer = message.getOptionalString(TestReqID.FIELD).orElse("");
                 if (PROBE_ANSWER.matcher(answer).matches()) {
-                    store.confirm(Long.parseLong(answer.substring(PROBE.length())));
+                    long index = Long.parseLong(answer.substring(PROBE.length()));
+                    store.confirm(index);
+                    engine().onTestAnswer(index, message);
                 }
             }
             case MsgType.LOGON -> {
@@ -411,7 +413,7 @@ final class FixSession extends ApplicationAdapter {
     /** A trader answers a test request only after every message before it. Returns the index of the last of those. */
     private long probe() {
         probedIndex = store.lastIndex();
-        engine().sendTestRequest(PROBE + probedIndex);
+        engine().sendTestRequest(PROBE, probedIndex);
         return probedIndex;
     }
 

@@ -7,26 +7,29 @@ import org.junit.jupiter.api.Test;
 
 /** The firm's clock agrees with the session's here, so that a message's true arrival is its SendingTime. */
 class WaitsTest {
+    private static final int BYTES = 150;
+    private static final int FULL_SOCKET = 64 << 10;
+
     private final Waits waits = new Waits();
 
     @Test
     void aSlowLogonHidesNothingOfALaterPause() {
-        waits.sinceMs(1_001, 1_000, 3_300);
+        waits.sinceMs(BYTES, 1_001, 1_000, 3_300);
 
-        assertThat(waits.sinceMs(8_011, 8_000, 11_000)).isEqualTo(8_000);
+        assertThat(waits.sinceMs(BYTES, 8_011, 8_000, 11_000)).isEqualTo(8_000);
     }
 
     @Test
     void aPauseThatIsOverAgesNoMessageInWholeSeconds() {
-        waits.sinceMs(1_000, 1_020, 1_030);
+        waits.sinceMs(BYTES, 1_000, 1_020, 1_030);
 
-        assertThat(waits.sinceMs(5_000, 5_840, 5_850)).isEqualTo(5_840);
+        assertThat(waits.sinceMs(BYTES, 5_000, 5_840, 5_850)).isEqualTo(5_840);
     }
 
     @Test
     void aFirmWhoseSocketIsNeverEmptyIsAsOldAsItsBacklog() {
         for (long sentMs = 1_001; sentMs < 60_000; sentMs += 10) {
-            assertThat(waits.sinceMs(sentMs, 1_000, sentMs + 50)).isBetween(sentMs - 1, sentMs);
+            assertThat(waits.sinceMs(BYTES, sentMs, 1_000, sentMs + 50)).isBetween(sentMs - 1, sentMs);
         }
     }
 
@@ -34,59 +37,90 @@ class WaitsTest {
     @Test
     void aPileThatComesAWindowAtATimeIsAsOldAsItsSending() {
         for (long nowMs = 1_001; nowMs < 19_000; nowMs++) {
-            assertThat(waits.sinceMs(1_001, nowMs - nowMs % 500, nowMs)).isBetween(1_000L, 1_010L);
+            assertThat(waits.sinceMs(BYTES, 1_001, nowMs - nowMs % 500, nowMs)).isBetween(1_000L, 1_010L);
         }
 
-        assertThat(waits.sinceMs(19_011, 19_010, 19_011)).isEqualTo(19_010);
+        assertThat(waits.sinceMs(BYTES, 19_011, 19_010, 19_011)).isEqualTo(19_010);
     }
 
     @Test
     void aClockThatIsSetBackAgesNothingWhileNothingWaits() {
-        waits.sinceMs(100_001, 100_000, 100_001);
+        waits.sinceMs(BYTES, 100_001, 100_000, 100_001);
 
         for (long nowMs = 100_011; nowMs < 100_900; nowMs += 10) {
-            assertThat(waits.sinceMs(nowMs - 60_000, nowMs - 1, nowMs)).isEqualTo(nowMs - 1);
+            assertThat(waits.sinceMs(BYTES, nowMs - 60_000, nowMs - 1, nowMs)).isEqualTo(nowMs - 1);
         }
     }
 
     @Test
     void aClockThatIsSetBackAgesNothingLongAfterAPause() {
-        waits.sinceMs(100_001, 100_000, 100_001);
-        waits.sinceMs(90_100, 100_050, 100_400);
+        waits.sinceMs(BYTES, 100_001, 100_000, 100_001);
+        waits.sinceMs(BYTES, 90_100, 100_050, 100_400);
         for (long nowMs = 100_500; nowMs < 108_000; nowMs += 100) {
-            waits.sinceMs(nowMs - 10_000, nowMs - 1, nowMs);
+            waits.sinceMs(BYTES, nowMs - 10_000, nowMs - 1, nowMs);
         }
 
-        long sinceMs = waits.sinceMs(98_000, 107_999, 108_000);
+        long sinceMs = waits.sinceMs(BYTES, 98_000, 107_999, 108_000);
 
-        KnownBug.expectFailure(
-                "lobby-2", "to be greater than", () -> assertThat(sinceMs).isGreaterThan(107_980));
+        assertThat(sinceMs).isGreaterThan(107_980);
     }
 
     @Test
     void wholeSecondsAgeNothingAfterAPause() {
-        waits.sinceMs(1_000, 999, 1_000);
-        waits.sinceMs(2_000, 2_000, 2_300);
-        waits.sinceMs(2_000, 2_499, 2_500);
+        waits.sinceMs(BYTES, 1_000, 999, 1_000);
+        waits.sinceMs(BYTES, 2_000, 2_000, 2_300);
+        waits.sinceMs(BYTES, 2_000, 2_499, 2_500);
 
-        long sinceMs = waits.sinceMs(2_000, 2_749, 2_750);
+        long sinceMs = waits.sinceMs(BYTES, 2_000, 2_749, 2_750);
 
-        KnownBug.expectFailure(
-                "lobby-3", "to be greater than", () -> assertThat(sinceMs).isGreaterThan(2_730));
+        assertThat(sinceMs).isGreaterThan(2_730);
+    }
+
+    @Test
+    void aBacklogThatTricklesInAfterAFullSocketKeepsItsAge() {
+        waits.sinceMs(BYTES, 1_001, 1_000, 1_001);
+        waits.sinceMs(FULL_SOCKET, 2_001, 2_000, 9_000);
+        waits.onQuestion(1, 9_000);
+
+        for (long nowMs = 9_101; nowMs < 12_000; nowMs += 100) {
+            assertThat(waits.sinceMs(BYTES, nowMs - 7_000, nowMs - 1, nowMs)).isLessThan(nowMs - 6_990);
+            waits.onAnswer(0, nowMs - 7_000, nowMs);
+        }
+    }
+
+    @Test
+    void afterAFullSocketAClockThatIsSetBackAgesMessagesOnlyUntilATestRequestIsAnswered() {
+        waits.sinceMs(BYTES, 100_001, 100_000, 100_001);
+        waits.sinceMs(FULL_SOCKET, 90_101, 100_050, 100_400);
+        waits.onQuestion(1, 100_410);
+        waits.onAnswer(1, 90_450, 100_490);
+
+        for (long nowMs = 100_501; nowMs < 108_000; nowMs += 100) {
+            assertThat(waits.sinceMs(BYTES, nowMs - 10_000, nowMs - 1, nowMs)).isBetween(nowMs - 40, nowMs);
+        }
+    }
+
+    @Test
+    void wholeSecondsAgeNothingSoonAfterAFullSocket() {
+        waits.sinceMs(BYTES, 1_000, 999, 1_000);
+        waits.sinceMs(FULL_SOCKET, 2_000, 2_000, 2_100);
+        waits.sinceMs(BYTES, 2_000, 2_499, 2_500);
+
+        assertThat(waits.sinceMs(BYTES, 2_000, 2_749, 2_750)).isEqualTo(2_749);
     }
 
     @Test
     void wholeSecondsMakeNoMessageOfABacklogYounger() {
-        waits.sinceMs(1_000, 1_990, 2_700);
+        waits.sinceMs(BYTES, 1_000, 1_990, 2_700);
 
-        assertThat(waits.sinceMs(2_000, 1_990, 2_700)).isLessThanOrEqualTo(2_000);
+        assertThat(waits.sinceMs(BYTES, 2_000, 1_990, 2_700)).isLessThanOrEqualTo(2_000);
     }
 
     @Test
     void aMessageThatWasHeldUpOnItsWayMakesNoneBehindItYounger() {
-        waits.sinceMs(1_001, 1_000, 1_001);
-        waits.sinceMs(2_001, 5_000, 9_000);
+        waits.sinceMs(BYTES, 1_001, 1_000, 1_001);
+        waits.sinceMs(BYTES, 2_001, 5_000, 9_000);
 
-        assertThat(waits.sinceMs(5_001, 5_000, 9_000)).isBetween(5_000L, 5_003L);
+        assertThat(waits.sinceMs(BYTES, 5_001, 5_000, 9_000)).isBetween(5_000L, 5_003L);
     }
 }
