@@ -19,4 +19,4 @@ A first draft let that age excuse a stale SendingTime too, which `EngineTest` ca
 
 **Test.** `WaitsTest.aPileThatComesAWindowAtATimeIsAsOldAsItsSending`.
 
-**Cost.** After a firm's clock has been set back, any wait makes its orders seem that much older, until it is quiet for half a second or logs on again.
+**Cost.** It [expired fresh orders](bug-lobby-2-3-fresh-fix-orders-expire.md), which a later change mended.

@@ -10,9 +10,11 @@
 
 **Test.** `TraderPortTest.aDropCopyGetsAnotherSnapshotOnlyForALossThatTheFirstDoesNotInclude`.
 
-**Cost.** None.
+**What that left.** A reader whose statuses took longer than reports are kept at all lost reports that the snapshot lacked. It was told again each time, and got no report.
 
-**Open.** A reader whose statuses take longer than reports are kept at all loses reports that the snapshot lacks, so it is still told again each time, and gets no report. Sending kept reports before the statuses would fix that, but the manual promises the other order.
-`TraderPortTest.aDropCopyWhoseStatusesOutlast...` is expected to fail.
+**The second fix.** From a drop copy's snapshot until it has caught up, the gateway keeps copies of the account's new reports, and sends those where the stream has been trimmed. When its room is full it keeps the oldest, so each round of statuses is followed by reports.
+See `TraderPortTest.aDropCopyWhoseStatusesOutlast...`. Sending reports among the statuses would need no memory, but the manual promises the other order, and a resume by ExecID relies on it.
+
+**Cost.** Up to 4 MiB for each such drop copy, out of the loop's room for slow readers.
 
 **Not chosen.** Passing over every gap below the snapshot would leave an order open whose New was replayed and whose cancel was trimmed. Going on from the second snapshot would skip kept fills, which was fix-2.

@@ -1,13 +1,15 @@
 package io.kestrel.gateway.session;
 
+import org.jspecify.annotations.Nullable;
+import io.kestrel.gateway.session.reports.HeldReports;
 import io.kestrel.gateway.session.reports.ReportReader;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.TraderMessage;
 
 /**
- * Gives a session each of its numbered reports once and in order, and holds none of them. A trader who has just
- * reconnected, or who reads slowly, is simply behind: what it has missed is read again from the stream.
+ * Gives a session each of its numbered reports once and in order. A trader who has just reconnected, or who reads
+ * slowly, is simply behind: what it has missed is read again from the stream.
  */
 final class Delivery {
 
@@ -34,6 +36,9 @@ final class Delivery {
     private Point beforeKept = Point.START;
     /** The last report that the snapshot after the latest loss includes. */
     private long snapshotReport;
+
+    /** From a drop copy's snapshot until it has caught up. Its statuses may take longer to read than reports are kept. */
+    private @Nullable HeldReports held;
 
     Delivery(Sessions sessions, OmsGroup group, Session session, TraderPort port, Point logon) {
         this.sessions = sessions;
@@ -71,11 +76,27 @@ final class Delivery {
         beforeKept = lastReport == logon.lastReport() ? logon : new Point(0, lastReport, 0);
         sentReport = lastReport;
         cursorId = beforeKept.streamId();
+        beginSnapshot();
+    }
+
+    private void beginSnapshot() {
+        if (port.replaysAllThatIsKept() && held == null) {
+            held = new HeldReports();
+            sessions.countLongQueues(1);
+        }
         new SnapshotSender(session, port, this).start();
+    }
+
+    private void stopHolding() {
+        if (held != null) {
+            held = null;
+            sessions.countLongQueues(-1);
+        }
     }
 
     void close() {
         closed = true;
+        stopHolding();
         group.catchUp.remove(this);
     }
 
@@ -91,6 +112,8 @@ final class Delivery {
         latestId = report.id();
         if (live && number > sentReport) {
             offer(report);
+        } else if (held != null && number > sentReport) {
+            held.offer(number, report, sessions.queueLimitBytes());
         }
     }
 
@@ -113,13 +136,20 @@ final class Delivery {
             onNotFoundThrough(number - 1, report.id() - 1);
             return false;
         }
+        if (!offerFromBehind(report)) {
+            return false;
+        }
+        goLiveIfLevel();
+        return !live;
+    }
+
+    private boolean offerFromBehind(ReportReader report) {
         cursorClaimed = false;
         if (!offer(report)) {
             return false;
         }
         cursorId = report.id();
-        live = sentReport >= latestReport;
-        return !live;
+        return true;
     }
 
     /** A scan has passed the place where the next report should have been. */
@@ -129,14 +159,24 @@ final class Delivery {
 
     private void onNotFoundThrough(long report, long streamId) {
         if (cursorClaimed && cursorId > group.catchUp.trimmedId()) {
-            resumeAfter(sentReport, 0);
+            session.guard(() -> resumeAfter(sentReport, 0));
             return;
         }
+        if (held == null || held.firstNumber() > report) {
+            onLostThrough(report, streamId);
+        } else if (held.firstNumber() == sentReport + 1) {
+            session.guard(this::catchUp);
+        } else {
+            onLostThrough(held.firstNumber() - 1, held.first().id() - 1);
+        }
+    }
+
+    private void onLostThrough(long report, long streamId) {
         // The oldest reports are trimmed while a snapshot is read. That only widens the gap that it stands for.
         boolean sameGap = sentReport == beforeKept.lastReport() && report <= snapshotReport;
         beforeKept = new Point(0, report, streamId);
         if (sameGap) {
-            resumeAfter(report, streamId);
+            session.guard(() -> resumeAfter(report, streamId));
         } else {
             session.guard(this::sendSnapshot);
         }
@@ -145,7 +185,7 @@ final class Delivery {
     private void sendSnapshot() {
         if (!closed) {
             port.send(new TraderMessage.ReportsLost(sentReport));
-            new SnapshotSender(session, port, this).start();
+            beginSnapshot();
         }
     }
 
@@ -187,6 +227,9 @@ final class Delivery {
             return false;
         }
         sentReport++;
+        if (held != null) {
+            held.dropThrough(sentReport);
+        }
         if (report.isLate()) {
             port.sendLateReport(report.id(), report.bytes());
         } else {
@@ -200,8 +243,20 @@ final class Delivery {
         cursorId = next.id() - 1;
     }
 
-    private void catchUp() {
+    private void goLiveIfLevel() {
         live = sentReport >= latestReport;
+        if (live) {
+            stopHolding();
+        }
+    }
+
+    private void catchUp() {
+        while (held != null && held.firstNumber() == sentReport + 1) {
+            if (!offerFromBehind(held.first())) {
+                return;
+            }
+        }
+        goLiveIfLevel();
         if (Eras.hasLeapt(sentReport, latestReport) && !port.replaysAllThatIsKept()) {
             // Before a leap, the same numbers may stand for other reports than the trader has had. Later, so that the
             // port has answered the logon.

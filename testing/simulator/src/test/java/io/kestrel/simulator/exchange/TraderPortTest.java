@@ -99,8 +99,10 @@ class TraderPortTest {
         port.stallsAtSnapshot = true;
         logOn(Scope.WATCH).sendReportsAfter(ReportCursor.START);
         floor.await("the snapshot has begun", () -> port.queuedBytes > 0);
-        if (losesLater) {
-            alice.order(1, true, IOC);
+        // More reports than the gateway holds for it.
+        for (int i = 0; losesLater && i < 25; i++) {
+            alice.order(1_000, true, IOC);
+            floor.world.runFor(200 * World.MILLIS);
         }
         trimReports();
         alice.order(1, true, IOC);
@@ -113,11 +115,11 @@ class TraderPortTest {
         assertThat(port.messages)
                 .filteredOn(TraderMessage.ReportsLost.class::isInstance)
                 .hasSize(snapshots);
-        assertThat(port.reports).containsExactly(Report.Kind.ACCEPTED, Report.Kind.CANCELLED);
+        assertThat(port.reports.subList(port.reportsBeforeLoss, port.reports.size())).containsExactly(Report.Kind.ACCEPTED, Report.Kind.CANCELLED);
     }
 
     @Test
-    void aDropCopyWhoseStatusesOutlastTheKeptReportsGetsSomeReport() {
+    void aDropCopyWhoseStatusesOutlastTheKeptReportsGetsAllThatCameMeanwhile() {
         Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
         alice.order(1, false, GTC);
         trimReports();
@@ -125,7 +127,7 @@ class TraderPortTest {
         port.stallsAtSnapshot = true;
         logOn(Scope.WATCH).sendReportsAfter(ReportCursor.START);
 
-        for (int part = 0; part < 4; part++) {
+        for (int part = 0; part < 2; part++) {
             floor.await("a part of a snapshot", () -> port.queuedBytes > 0);
             alice.order(1, true, IOC);
             trimReports();
@@ -135,8 +137,24 @@ class TraderPortTest {
         }
         floor.world.runFor(World.SECONDS);
 
-        KnownBug.expectFailure(
-                "readers-1", "not to be empty", () -> assertThat(port.reports).isNotEmpty());
+        assertThat(port.messages).filteredOn(TraderMessage.ReportsLost.class::isInstance).hasSize(1);
+        assertThat(port.reports).isEqualTo(alice.reports.subList(2, 10));
+    }
+
+    @Test
+    void aPortThatTracksRequestsIsToldWhichAreStillPending() {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
+        alice.order(1, false, GTC);
+        trimReports();
+        floor.exchange.group("matching-1").replicas().forEach(replica -> replica.host().pause());
+        alice.order(2, false, GTC);
+        floor.world.runFor(World.SECONDS);
+        alice.session.close();
+
+        logOn().sendReportsAfter(ReportCursor.START);
+        floor.world.runFor(World.SECONDS);
+
+        assertThat(port.pending).containsExactly(2L, 3L);
     }
 
     @ParameterizedTest
@@ -256,7 +274,9 @@ class TraderPortTest {
     private static final class Port implements TraderPort {
         final List<TraderMessage> messages = new ArrayList<>();
         final List<Report.Kind> reports = new ArrayList<>();
+        final List<Long> pending = new ArrayList<>();
         Point snapshot = Point.START;
+        int reportsBeforeLoss;
         long queuedBytes;
         long outstandingBytes;
         boolean messagesWait;
@@ -285,6 +305,7 @@ class TraderPortTest {
         @Override
         public void send(TraderMessage message) {
             messages.add(message);
+            reportsBeforeLoss = message instanceof TraderMessage.ReportsLost ? reports.size() : reportsBeforeLoss;
             if (stallsAtSnapshot && message instanceof TraderMessage.Snapshot) {
                 queuedBytes = Integer.MAX_VALUE;
             }
@@ -293,6 +314,16 @@ class TraderPortTest {
         @Override
         public boolean replaysAllThatIsKept() {
             return replaysAll;
+        }
+
+        @Override
+        public boolean tracksRequests() {
+            return !replaysAll;
+        }
+
+        @Override
+        public void onPending(List<Long> requests, long lastReport) {
+            pending.addAll(requests);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.session.reports;
 
+import org.agrona.DirectBuffer;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
@@ -23,6 +24,15 @@ public final class ReportReader {
         block.wrap(reports.messages());
         id = reports.after().id();
         skippedId = afterId;
+    }
+
+    /** Stands at a report that is alone in its buffer. */
+    ReportReader show(long streamId, DirectBuffer bytes) {
+        id = streamId;
+        length = bytes.capacity();
+        start = block.wrap(bytes).skip(length);
+        account = bytes().count();
+        return this;
     }
 
     public boolean next() {
