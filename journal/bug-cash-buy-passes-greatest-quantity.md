@@ -8,4 +8,4 @@ Found by a model that bought two lots under a limit of one.
 
 **Options.** Cutting the quantity down to the limit would be kinder, but order management would then match another order than it was sent. It knows no prices, so it cannot tell what the cash will buy.
 
-**Test.** `MarketsTest.aBuyByCashMustNameAQuantityWithinTheGreatest`.
+**Test.** `MarketsTest.aBuyByCashAloneIsReducedToTheGreatestQuantity`, since [a later fix](bug-j17-small-cash-buy-too-large.md) does cut the quantity.

@@ -175,7 +175,8 @@ public sealed interface OmsReply {
             List<Order> orders,
             boolean more,
             @Since(6) Restores restores,
-            @Since(6) List<Long> amends, @Since(6) boolean listsWaiting)
+            @Since(6) List<Long> amends,
+            @Since(6) boolean listsWaiting)
             implements OmsReply {
         public OpenOrders(long lastRequest, long lastReport, long streamId, List<Order> orders, boolean more) {
             this(lastRequest, lastReport, streamId, orders, more, Restores.NONE, List.of(), false);

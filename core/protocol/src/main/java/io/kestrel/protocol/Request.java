@@ -38,6 +38,12 @@ public final class Request {
     /** In {@link #options}: the order trades at any price within the band. A buy's {@link #price} is then its cash. */
     public static final int MARKET = 4;
 
+    /**
+     * In {@link #options}, and set only by order management: a market buy has as many lots as cash, and is at once reduced to its
+     * {@link #quantity}.
+     */
+    public static final int CAPPED = 8;
+
     /** The number of a mass cancel that order management sends for an operator. That of cancel-on-disconnect is 0. */
     public static final long BY_OPERATOR = -1;
 

@@ -1,8 +1,5 @@
 package io.kestrel.fix;
 
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
@@ -16,7 +13,10 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -266,7 +266,10 @@ final class FixSession extends ApplicationAdapter {
                 boolean isPending = pending.contains(number);
                 boolean awaitsReplace = pending.contains(ticket.amendment);
                 chores.add(() -> send(
-                        isPending ? executions.status(ticket) : executions.reconcile(ticket, state, awaitsReplace || ticket.amendment > part.lastRequest())));
+                        isPending
+                                ? executions.status(ticket)
+                                : executions.reconcile(
+                                        ticket, state, awaitsReplace || ticket.amendment > part.lastRequest())));
             });
             snapshot.clear();
             pending.clear();

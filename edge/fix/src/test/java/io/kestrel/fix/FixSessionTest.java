@@ -13,7 +13,6 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Restores;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.TradingState;
-import io.kestrel.testkit.KnownBug;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -517,7 +516,10 @@ class FixSessionTest {
     private void loseReportsWith(List<Long> pending, long laterReports) throws Exception {
         firm.logOn(RESET).buy("11=a").read("");
         firm.answer(ACCEPTED);
-        firm.send("G", "55=I1 54=1 40=2 44=1 38=6 11=a2 41=a").buy("11=b").send("q", "11=m 530=7").read("");
+        firm.send("G", "55=I1 54=1 40=2 44=1 38=6 11=a2 41=a")
+                .buy("11=b")
+                .send("q", "11=m 530=7")
+                .read("");
         firm.lastRequest = 4;
         firm.keeper.onApplied(4);
         firm.conversation().onReportsLost();
@@ -528,7 +530,9 @@ class FixSessionTest {
     }
 
     private List<Map<Integer, String>> replaceAgainAndRepeatMassCancel() {
-        return firm.send("G", "55=I1 54=1 40=2 44=1 38=5 11=a3 41=a").send("q", "97=Y 11=m 530=7").read("9r");
+        return firm.send("G", "55=I1 54=1 40=2 44=1 38=5 11=a3 41=a")
+                .send("q", "97=Y 11=m 530=7")
+                .read("9r");
     }
 
     @ParameterizedTest

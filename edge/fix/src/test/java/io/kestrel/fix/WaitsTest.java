@@ -2,7 +2,6 @@ package io.kestrel.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The firm's clock agrees with the session's here, so that a message's true arrival is its SendingTime. */

@@ -346,7 +346,8 @@ final class Queries {
                 page,
                 order != Pool.NONE,
                 state.restored.of(slot),
-                amends, state.venue.hasRules6());
+                amends,
+                state.venue.hasRules6());
     }
 
     private OmsReply waiting(OmsCall.GetWaiting get) {

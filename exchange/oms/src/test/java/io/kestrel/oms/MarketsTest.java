@@ -131,21 +131,50 @@ class MarketsTest {
     }
 
     @Test
-    void aBuyByCashMustNameAQuantityWithinTheGreatest() {
+    void aBuyByCashAloneIsReducedToTheGreatestQuantity() {
         set(new OmsChange.SetBand(1, 1_000, 100));
-        set(new OmsChange.SetSizes(1, new Sizes(0, 1, 0, 0)));
-        one.sell(1, 100, 1);
-        one.sell(1, 100, 1);
+        one.sell(1, 100, 20);
+        set(new OmsChange.SetSizes(1, new Sizes(0, 3, 0, 0)));
         exchange.drain();
-        for (long lots : new long[] {200, 1}) {
-            Request buy = two.order(1, true, 200, lots);
-            buy.options = Request.MARKET;
-            buy.tif = TimeInForce.IOC;
-            two.send(buy);
-        }
-        exchange.drain();
+
+        two.send(marketBuy(200, 200));
+        two.send(marketBuy(900, 900));
+        two.send(marketBuy(900, 4));
         assertThat(two.refusals()).containsExactly(Outcome.TOO_LARGE);
-        assertThat(story(one)).containsExactly("1 at 100");
+        exchange.drain();
+
+        assertThat(two.reports(Report.Kind.REDUCED, Report.Kind.FILL, Report.Kind.CANCELLED))
+                .extracting(report -> report.kind + " " + report.quantity)
+                .containsExactly("REDUCED 197", "FILL 2", "CANCELLED 1", "REDUCED 897", "FILL 3");
+        assertThat(two.openOrders()).isEmpty();
+    }
+
+    @Test
+    void aStopByCashAloneWaitsWithTheGreatestQuantityAndAllOfItsCash() {
+        set(new OmsChange.SetBand(1, 1_000, 100));
+        one.sell(1, 100, 20);
+        set(new OmsChange.SetSizes(1, new Sizes(0, 3, 0, 0)));
+        Request stop = marketBuy(900, 900);
+        stop.stopPrice = 100;
+        two.send(stop);
+        exchange.drain();
+        assertThat(two.reports(Report.Kind.REDUCED))
+                .extracting(report -> report.open)
+                .containsExactly(3L);
+        assertThat(two.balance(0).frozen()).isEqualTo(900);
+
+        two.buy(1, 100, 1);
+        exchange.drain();
+
+        assertThat(story(one)).containsExactly("1 at 100", "3 at 100");
+        assertThat(two.balance(0).frozen()).isZero();
+    }
+
+    private Request marketBuy(long cash, long lots) {
+        Request buy = two.order(1, true, cash, lots);
+        buy.options = Request.MARKET;
+        buy.tif = TimeInForce.IOC;
+        return buy;
     }
 
     @Test

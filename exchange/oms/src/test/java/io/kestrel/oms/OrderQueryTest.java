@@ -1,13 +1,13 @@
 package io.kestrel.oms;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OmsReply.Stage;
 import io.kestrel.protocol.Outcome;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,7 +52,10 @@ class OrderQueryTest {
         long last = trader.buy(2, 1, 1);
 
         assertThat(waiting())
-                .isEqualTo(LongStream.rangeClosed(resting + 1, last).filter(number -> number != refused).boxed().toList());
+                .isEqualTo(LongStream.rangeClosed(resting + 1, last)
+                        .filter(number -> number != refused)
+                        .boxed()
+                        .toList());
         exchange.drain();
         assertThat(waiting()).isEmpty();
     }
@@ -72,7 +75,8 @@ class OrderQueryTest {
     }
 
     private List<Long> amends() {
-        return oms.query(new OmsCall.GetOpenOrders(1, 0), OmsReply.OpenOrders.class).amends();
+        return oms.query(new OmsCall.GetOpenOrders(1, 0), OmsReply.OpenOrders.class)
+                .amends();
     }
 
     private List<Long> waiting() {

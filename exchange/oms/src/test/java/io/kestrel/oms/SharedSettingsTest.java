@@ -302,20 +302,6 @@ class SharedSettingsTest {
                         tuple(resting, CancelReason.SELF_TRADE, cause), tuple(cause, CancelReason.UNFILLED, cause));
     }
 
-    @Test
-    void aSmallBuyByCashIsWithinTheGreatestQuantity() {
-        decide(new OmsChange.SetBand(1, 1_000, 100));
-        decide(new OmsChange.SetSizes(1, new Sizes(0, 10, 0, 0)));
-        TradingDesk trader = desk(1);
-        Request twoLotsWorth = trader.order(1, true, 200, 200);
-        twoLotsWorth.options = Request.MARKET;
-        twoLotsWorth.tif = TimeInForce.IOC;
-        trader.send(twoLotsWorth);
-
-        KnownBug.expectFailure(
-                "J17", "TOO_LARGE", () -> assertThat(trader.refusals()).isEmpty());
-    }
-
     /** The resume goes through one group only, as {@code OmsClient.change} sends it, and is confirmed. */
     @Test
     void aHaltThatWaitsInAnotherGroupUndoesNoResumeThatSucceeded() {

@@ -169,7 +169,7 @@ public final class ReferenceMatcher {
                 : request.number == 0 ? CancelReason.DISCONNECT : CancelReason.OPERATOR;
         Order target = open.get(new OrderId(request.instrument, request.account, request.target));
         if (request.action == Action.NEW) {
-            enter(new Order(request));
+            enter(request);
         } else if (request.action == Action.CANCEL_ALL) {
             for (boolean waiting : List.of(false, true)) {
                 List.copyOf(ownedBy(request.instrument, request.account, waiting))
@@ -185,7 +185,7 @@ public final class ReferenceMatcher {
         } else {
             cancel(target, reason);
             if (request.action == Action.REPLACE) {
-                enter(new Order(request));
+                enter(request);
             }
         }
         triggerStops(request.instrument);
@@ -381,6 +381,14 @@ public final class ReferenceMatcher {
             order.open = lots;
             enter(order);
         }
+    }
+
+    private void enter(Request request) {
+        Order order = new Order(request);
+        if ((request.options & Request.CAPPED) != 0) {
+            emit(Result.Kind.REDUCED, order.id, request.price - request.quantity);
+        }
+        enter(order);
     }
 
     private void enter(Order order) {

@@ -1,11 +1,11 @@
 package io.kestrel.gateway.session;
 
-import org.jspecify.annotations.Nullable;
 import io.kestrel.gateway.session.reports.HeldReports;
 import io.kestrel.gateway.session.reports.ReportReader;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.TraderMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a session each of its numbered reports once and in order. A trader who has just reconnected, or who reads

@@ -1,11 +1,11 @@
 package io.kestrel.gateway.session;
 
-import java.util.List;
 import io.kestrel.client.ReportCursor;
 import io.kestrel.gateway.session.submit.Pausable;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
+import java.util.List;
 
 /** What a session needs of a wire format. No call may close the session. */
 public interface TraderPort extends Pausable {

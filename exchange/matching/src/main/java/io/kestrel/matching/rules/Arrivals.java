@@ -106,6 +106,9 @@ public final class Arrivals {
             executions.miss(item);
             return true;
         }
+        if ((item.options & Request.CAPPED) != 0 && ruleBook.hasRules6()) {
+            executions.cap(item);
+        }
         if (item.isLateAt(Math.max(executions.timeMs(), sendersTimeMs))) {
             return turnAway(item, CancelReason.DEADLINE);
         }

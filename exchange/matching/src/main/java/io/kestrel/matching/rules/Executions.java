@@ -10,6 +10,7 @@ import io.kestrel.matching.book.Queues;
 import io.kestrel.matching.book.RulesVersion;
 import io.kestrel.protocol.BookChange;
 import io.kestrel.protocol.CancelReason;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.state.Memory;
 import java.util.function.Consumer;
@@ -102,6 +103,12 @@ final class Executions {
     void reduceTarget(Item item) {
         takeOff(item.order, item.quantity);
         emit(reduced, item, item.target, item.quantity);
+    }
+
+    /** For an order that is {@link Request#CAPPED}, which is like any other from then on. */
+    void cap(Item item) {
+        item.options &= ~Request.CAPPED;
+        emit(reduced, item, item.number, item.price - item.quantity);
     }
 
     /** Only the result. */

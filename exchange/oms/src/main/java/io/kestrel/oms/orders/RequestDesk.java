@@ -64,6 +64,9 @@ public final class RequestDesk {
         if (named) {
             outcome = takeAddendum(request, batch, outcome);
         }
+        if (outcome == Outcome.ACCEPTED && request.isMarket()) {
+            request.cappedLots = venue.hasRules6() && !matching.isBefore6(group) ? state.markets.capFor(request) : 0;
+        }
         if (outcome == Outcome.ACCEPTED) {
             outcome = request.isOrder() ? orders.enter(request, group, timeMs) : changeOrders(request, group, timeMs);
         }

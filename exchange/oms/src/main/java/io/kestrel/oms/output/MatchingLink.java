@@ -247,7 +247,7 @@ public final class MatchingLink {
         Writer out = outbox.begin();
         if (request.action() == Incoming.AMEND) {
             writeAmend(request, out);
-        } else if (request.isMarket() && request.cash != request.price) {
+        } else if (request.isMarket() && (request.cash != request.price || request.cappedLots != 0)) {
             writeWithCash(request, out, Accounts.hasAny(accountAddress, Accounts.MARKS_ORDERS));
         } else if (Accounts.hasAny(accountAddress, Accounts.MARKS_ORDERS)) {
             request.writePrefix(out);
@@ -268,14 +268,18 @@ public final class MatchingLink {
         amend.write(out);
     }
 
-    /** For a market buy that has left its cash to this group. */
+    /** For a market buy that has left its cash or its quantity to this group. */
     private void writeWithCash(Incoming request, Writer out, boolean marked) {
         request.copyTo(amend);
         amend.price = request.cash;
+        if (request.cappedLots != 0) {
+            amend.quantity = request.cappedLots;
+            amend.options |= Request.CAPPED;
+        }
         amend.write(rewritten.clear());
         Reader bytes = new Reader().wrap(rewritten.view());
         amend.readPrefix(bytes);
-        request.writePrefix(out);
+        out.bytes(bytes.buffer(), 0, bytes.position());
         out.u8(bytes.u8() | (marked ? Directive.PROTECTED : 0))
                 .bytes(bytes.buffer(), bytes.position(), bytes.remaining());
     }

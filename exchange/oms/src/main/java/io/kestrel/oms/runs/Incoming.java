@@ -52,6 +52,9 @@ public final class Incoming extends FlatRequest {
     /** Of a market order: the ticks times lots that it may spend, or zero for a sell. */
     public long cash;
 
+    /** The lots to which matching is to reduce a market buy, or zero. */
+    public long cappedLots;
+
     // Of an amend: what its order keeps.
     public boolean targetIsPostOnly;
     public int targetsSelfTrade;

@@ -1,6 +1,5 @@
 package io.kestrel.oms.tables;
 
-import java.util.List;
 import io.kestrel.oms.runs.Incoming;
 import io.kestrel.oms.runs.Run;
 import io.kestrel.oms.runs.Worklist;
@@ -8,6 +7,7 @@ import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 import io.kestrel.state.Prefetcher;
+import java.util.List;
 
 /**
  * The reduces and amends of open orders that matching has yet to answer. An order itself has the terms of its last

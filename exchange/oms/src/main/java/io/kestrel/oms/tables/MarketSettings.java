@@ -159,13 +159,20 @@ public final class MarketSettings {
         if (row == Pool.NONE) {
             return Outcome.ACCEPTED;
         }
-        Outcome lots = judge(request.quantity, row, MIN_LOTS, MAX_LOTS);
+        boolean capped = request.isMarket() && request.cappedLots != 0;
+        Outcome lots = judge(capped ? request.cappedLots : request.quantity, row, MIN_LOTS, MAX_LOTS);
         if (lots != Outcome.ACCEPTED || request.price == 0) {
             return lots;
         }
         long value =
                 venue.amountPaid(request.instrument, true, request.price, request.isMarket() ? 1 : request.quantity);
         return judge(value < 0 ? Long.MAX_VALUE : value, row, MIN_VALUE, MAX_VALUE);
+    }
+
+    /** A buy by cash alone has as many lots as cash. Returns the greatest quantity if it is such a buy and has more, or else zero. */
+    public long capFor(Incoming market) {
+        long most = rows.get(rows.find(market.instrument, 0), MAX_LOTS);
+        return market.quantity == market.price && market.quantity > most ? most : 0;
     }
 
     /** The most units of the quote that one order may be worth. */

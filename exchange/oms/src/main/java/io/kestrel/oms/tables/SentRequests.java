@@ -1,6 +1,5 @@
 package io.kestrel.oms.tables;
 
-import java.util.List;
 import static io.kestrel.state.Fields.getLong;
 
 import io.kestrel.protocol.Instrument;
@@ -8,6 +7,7 @@ import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 import io.kestrel.state.Table;
+import java.util.List;
 
 /**
  * For each matching group, a queue of the requests written to its orders stream. A receipt says only "your next n have

@@ -22,7 +22,6 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -115,7 +114,8 @@ class TraderPortTest {
         assertThat(port.messages)
                 .filteredOn(TraderMessage.ReportsLost.class::isInstance)
                 .hasSize(snapshots);
-        assertThat(port.reports.subList(port.reportsBeforeLoss, port.reports.size())).containsExactly(Report.Kind.ACCEPTED, Report.Kind.CANCELLED);
+        assertThat(port.reports.subList(port.reportsBeforeLoss, port.reports.size()))
+                .containsExactly(Report.Kind.ACCEPTED, Report.Kind.CANCELLED);
     }
 
     @Test
@@ -137,7 +137,9 @@ class TraderPortTest {
         }
         floor.world.runFor(World.SECONDS);
 
-        assertThat(port.messages).filteredOn(TraderMessage.ReportsLost.class::isInstance).hasSize(1);
+        assertThat(port.messages)
+                .filteredOn(TraderMessage.ReportsLost.class::isInstance)
+                .hasSize(1);
         assertThat(port.reports).isEqualTo(alice.reports.subList(2, 10));
     }
 
@@ -146,7 +148,10 @@ class TraderPortTest {
         Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
         alice.order(1, false, GTC);
         trimReports();
-        floor.exchange.group("matching-1").replicas().forEach(replica -> replica.host().pause());
+        floor.exchange
+                .group("matching-1")
+                .replicas()
+                .forEach(replica -> replica.host().pause());
         alice.order(2, false, GTC);
         floor.world.runFor(World.SECONDS);
         alice.session.close();

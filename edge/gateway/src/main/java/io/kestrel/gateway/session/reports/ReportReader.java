@@ -1,9 +1,9 @@
 package io.kestrel.gateway.session.reports;
 
-import org.agrona.DirectBuffer;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
+import org.agrona.DirectBuffer;
 
 /** Steps through the reports that were picked for this loop's accounts. */
 public final class ReportReader {
