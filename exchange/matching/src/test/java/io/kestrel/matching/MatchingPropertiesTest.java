@@ -116,6 +116,12 @@ class MatchingPropertiesTest {
                             .toList())
                     .isEqualTo(results);
             assertThat(restored.digest()).isEqualTo(venue.machine.digest());
+            for (boolean buy : new boolean[] {false, true}) {
+                var query = BookCall.CODEC.encode(new BookCall.GetLevels(flow.firstInstrument(), buy, 0));
+                var answer = venue.machine.onQuery(query);
+                assertThat(restored.onQueryAgain(query, venue.machine.extentOf(query, answer)))
+                        .isEqualTo(answer);
+            }
             venue.machine = restored;
         }
     }

@@ -261,8 +261,23 @@ public final class TestOms {
         assertThat(from.streams.keySet()).isEqualTo(streams.keySet());
         from.streams.forEach((name, stream) ->
                 assertThat(stream.all()).as(name).isEqualTo(stream(name).all()));
+        assertSameAnswers(restored);
         machine = restored;
         streams = from.streams;
+    }
+
+    /** A leader stops if its followers, whose processes have other pasts, answer a query differently. */
+    private void assertSameAnswers(OmsMachine other) {
+        IntStream accounts = query(new OmsCall.GetAccounts(0), OmsReply.Accounts.class).accounts().stream()
+                .mapToInt(OmsReply.Account::account)
+                .limit(4);
+        IntStream.concat(IntStream.of(0, 1), accounts).forEach(subject -> {
+            for (DirectBuffer query : AnyQuery.about(subject)) {
+                assertThat(other.onQuery(query))
+                        .as(() -> OmsCall.CODEC.decode(query).toString())
+                        .isEqualTo(machine.onQuery(query));
+            }
+        });
     }
 
     /** The first machine foresaw nothing. This one is shown most inputs, up to four early, and some at the wrong time. */

@@ -1,0 +1,30 @@
+package io.kestrel.oms;
+
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.Tag;
+import io.kestrel.protocol.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/** Makes queries of every kind, so that a new kind is covered without a change here. */
+final class AnyQuery {
+    private static final int MOST_FIELDS = 8;
+
+    private AnyQuery() {}
+
+    /** Each has this number as its first field, which is mostly an account. */
+    static List<DirectBuffer> about(int subject) {
+        List<DirectBuffer> queries = new ArrayList<>();
+        for (Class<?> kind : OmsCall.Query.class.getPermittedSubclasses()) {
+            for (int second : new int[] {0, 1, 20}) {
+                Writer out = new Writer().u8(kind.getAnnotation(Tag.class).value());
+                for (int field = 0; field < MOST_FIELDS; field++) {
+                    out.varint(field == 1 ? second : subject);
+                }
+                queries.add(out.view());
+            }
+        }
+        return queries;
+    }
+}
