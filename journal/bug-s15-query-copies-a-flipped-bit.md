@@ -1,6 +1,6 @@
 # What was left of S15: a query or a snapshot copied a flipped bit
 
-**Fixed.** Listed by the model that made [output wait for a majority](agreed-output.md).
+**Fixed, except for `status` and refusals before the log.** Listed by the model that made [output wait for a majority](agreed-output.md).
 
 **How it showed.** In the simulator, one bit of a balance flips in the leader's memory, and the next query gives the wrong balance. A snapshot kept such a bit under a good checksum, so a peer that fetched it made a wrong majority.
 
@@ -20,6 +20,16 @@ A follower is therefore told how many levels to read.
 | A checksum for each record, checked at each read | Orders share those reads, and it would miss state on the heap |
 | Always answering at the commit index | The leader's work would leave its key's share, and bunch up |
 
+A later model went through all the queries of the three machines for another such case, and found none. What they read outside the state (`UsedIds`, the bus's index of names, the rules' version) is rebuilt at a restore.
+The tests of order management now put every kind of query to both the running and the restored machine, at each snapshot. The risk that remains is a later release that rewords a reply without new rules, so the page on extending forbids that.
+
+## Repeated commands
+
+With one bit flipped in the leader's table of IDs, a paid transfer that was sent again got its neighbour's answer, `insufficient funds`. The model that made this fix staged that in the simulator.
+
+Under rules 6, a running checksum of all replies to commands is part of both digests, and of a snapshot's head. Replies already wait for the digests, so it costs a CRC of each reply and no round trip. Orders are not commands.
+Asking followers for each reply, as with queries, would have cost a round trip, and they would have had to keep old replies.
+
 ## Snapshots
 
 Each array keeps the XOR of its words up to date at every write. An image XORs what it copies, and stops the node if the two differ, before the file is valid. A restart replays from the last snapshot.
@@ -38,7 +48,8 @@ Three alternating pairs on a busy host with 32 cores showed no cost to orders ab
 | Its longest bus silence, ms | 61, 72, 55 | 56, 28, 87 |
 | Core-seconds that the host withheld | 36, 86, 17 | 77, 11, 154 |
 
-`status`, a refusal before the log and the remembered answer to a repeated command are still read from one replica. The bus's consumers are on the heap, where the full digest covers them ten times a second.
+`status` and metrics are one node's own view, and must be given when no majority runs. A node that is alone cannot tell a word that has flipped from one that was always so, short of reading its whole state against the XOR for each answer.
+A refusal before the log reads only the rules' version and who may call, and changes nothing. Sending it through the log would let a revoked key fill the disk. The bus's consumers are on the heap, where the full digest covers them ten times a second.
 No check can cover a bit that flips in a buffer after the last comparison, so ECC memory is still needed.
 
-**Tests.** `FlippedBitTest`, whose first case was the expected failure; `MemoryTest.noImageIsFinishedOfAStateInWhichABitHasFlipped`; `TickerTest.aFollowerWithOtherSumsCachedGivesTheLeadersVeryPages`; and three planted bugs.
+**Tests.** `FlippedBitTest`, whose `norDoesStatus` is expected to fail; `MemoryTest.noImageIsFinishedOfAStateInWhichABitHasFlipped`; `TickerTest.aFollowerWithOtherSumsCachedGivesTheLeadersVeryPages`; and three planted bugs.

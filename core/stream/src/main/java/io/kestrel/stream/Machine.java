@@ -94,7 +94,7 @@ public interface Machine {
         return body;
     }
 
-    /** Applies a vetted command and returns its reply. A caller who gets no reply sends it again. */
+    /** Applies a vetted command and returns its reply, which every replica must give byte for byte. A caller who gets no reply sends it again. */
     DirectBuffer onCommand(DirectBuffer body, long timeMs);
 
     /** Answers a vetted query on the leader, changing nothing. A reply is at most 1 MiB, and not empty. */

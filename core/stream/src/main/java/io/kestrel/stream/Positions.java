@@ -13,6 +13,7 @@ import org.agrona.DirectBuffer;
  * The head of every image: where a group's streams stood, and which keys it refused.
  *
  * @param startsGeneration 0, except in the image that a restore has written
+ * @param repliesChecksum of every reply to a command since rules 6 started, or since the last restore
  */
 public record Positions(
         List<NodeStatus.Input> inputs,
@@ -21,16 +22,20 @@ public record Positions(
         long startsGeneration,
         @Since(4) List<Bookmarks.Mark> bookmarks,
         @Since(4) List<Registry> registries,
-        @Since(5) List<Senders.Sender> senders) {
+        @Since(5) List<Senders.Sender> senders,
+        @Since(6) int repliesChecksum) {
     public static final Envelope<Positions> ENVELOPE = new Envelope<>(Positions.class);
 
     public Positions(
             List<NodeStatus.Input> inputs, List<Output> outputs, List<Identity> revoked, long startsGeneration) {
-        this(inputs, outputs, revoked, startsGeneration, List.of(), List.of(), List.of());
+        this(inputs, outputs, revoked, startsGeneration, List.of(), List.of(), List.of(), 0);
     }
 
     /** Without the fields of a later version it has the bytes that earlier releases put into a digest. */
     public DirectBuffer sealed() {
+        if (repliesChecksum != 0) {
+            return ENVELOPE.seal(this, new Writer(), 6);
+        }
         int version = !senders.isEmpty() || registries.stream().anyMatch(Registry::owned)
                 ? 5
                 : bookmarks.isEmpty() && registries.isEmpty() ? 3 : 4;

@@ -1,5 +1,6 @@
 package io.kestrel.stream.apply;
 
+import io.kestrel.protocol.Checksum;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Lineage;
@@ -46,6 +47,9 @@ final class Interpreter {
     private final Bookmarks bookmarks = new Bookmarks();
     private final NavigableMap<String, Registry> registries = new TreeMap<>();
 
+    /** A reply may rest on state that was only read, and which therefore leaves no other trace in the digests. */
+    int repliesChecksum;
+
     Interpreter(Function<Outboxes, Machine> factory) {
         machine = factory.apply(outputs);
         machine.attach(stream -> inlet(stream).tail().id());
@@ -85,6 +89,9 @@ final class Interpreter {
             trim(trim);
         } else if (command instanceof LogCommand.Call call) {
             reply = machine.onCommand(call.body(), timeMs);
+            if (machine.rules().started() >= 6) {
+                repliesChecksum = Checksum.extend(repliesChecksum, reply);
+            }
         } else if (command instanceof LogCommand.StartEra start) {
             start.published().forEach(this::goOnFrom);
             machine.startEra(start.era(), timeMs);
@@ -150,7 +157,8 @@ final class Interpreter {
                 0,
                 bookmarks.all(),
                 List.copyOf(registries.values()),
-                senders.all());
+                senders.all(),
+                repliesChecksum);
     }
 
     long digest() {
@@ -183,6 +191,7 @@ final class Interpreter {
         if (head.startsGeneration() > 0) {
             machine.startGeneration(head.startsGeneration());
         }
+        repliesChecksum = head.repliesChecksum();
         revoked.addAll(head.revoked());
         head.bookmarks().forEach(bookmarks::keep);
         head.registries().forEach(this::keep);

@@ -255,7 +255,7 @@ public final class MachineAdapter implements StateMachine {
 
     @Override
     public long quickDigest() {
-        return 31 * state.machine.quickDigest() + state.outputs.digest();
+        return 31 * state.machine.quickDigest() + state.outputs.digest() + state.repliesChecksum;
     }
 
     @Override

@@ -226,7 +226,8 @@ public final class Restorer {
                 plan.generation(),
                 List.of(),
                 wiring.config().kafka().isEmpty() ? List.of() : registriesOf(wiring.outputsOf(group), old),
-                List.of());
+                List.of(),
+                0);
     }
 
     /** With these a leader gives a new Kafka the consumers' names before it trims. Before rules 4 only the manifest had them. */

@@ -1,5 +1,11 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.testkit.KnownBug;
+import io.kestrel.oms.tables.VenueTable;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Pool;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OmsChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.oms.tables.Accounts;
@@ -17,6 +23,7 @@ import org.junit.jupiter.api.Test;
 public class FlippedBitTest {
     private static final int HOLDING = 1;
     private static final int AVAILABLE_FIELD = 1;
+    private static final int AUDIT_INDEX_FIELD = 3;
 
     private final World world = new World(1);
     private final Exchange exchange = new Exchange(world, ExchangeSize.of(3));
@@ -114,13 +121,53 @@ public class FlippedBitTest {
         assertThat(diverged).containsOnly(faulty.name());
     }
 
+    @Test
+    void norDoesTheAnswerToARepeatedTransfer() {
+        assertThat(transfer("before", -Long.MAX_VALUE)).isInstanceOf(OmsReply.Failed.class);
+        assertThat(transfer("paid", 1)).isEqualTo(new OmsReply.Done(false));
+        assertThat(transfer("after", -Long.MAX_VALUE)).isInstanceOf(OmsReply.Failed.class);
+        Pool keys = (Pool) partOf(leader, "administration.treasury.keys.keys.rows");
+        flipABitOf(leader, keys.view(keys.size() - 1), AUDIT_INDEX_FIELD);
+
+        assertThat(transfer("paid", 1)).isEqualTo(new OmsReply.Done(true));
+        assertThat(diverged).containsOnly(leader.name());
+    }
+
+    @Test
+    void norDoesStatus() {
+        LongArray venue = (LongArray) partOf(leader, "state.venue.fields");
+        flipABitOf(leader, venue.lineOf(VenueTable.STRAY_RESULTS), 0);
+        world.runFor(World.SECONDS);
+
+        KnownBug.expectFailure(
+                "S15",
+                "have contradicted its orders",
+                () -> assertThat(leader.status().map(NodeStatus::alarms).orElse(List.of())).isEmpty());
+    }
+
+    private OmsReply transfer(String key, long units) {
+        var change = new OmsChange.Transfer(key, List.of(new OmsChange.Movement(account, 0, units)));
+        List<OmsReply> answers = new ArrayList<>();
+        var call = new OmsCall.Admin(Operator.KEY.identity(), change, 0, List.of(1));
+        exchange.operator().callOms(1, call, OmsReply.class, answers::add);
+        exchange.await("the command is answered", () -> !answers.isEmpty());
+        return answers.get(0);
+    }
+
+    private static Object partOf(SimReplica replica, String fields) {
+        return assertThat(replica.machine()).extracting(fields).actual();
+    }
+
     private static OmsState stateOf(SimReplica replica) {
-        return (OmsState) assertThat(replica.machine()).extracting("state").actual();
+        return (OmsState) partOf(replica, "state");
     }
 
     private static void flipABitOf(SimReplica replica) {
-        replica.tamper(
-                machine -> BadMemory.flipLowestBit(stateOf(replica).holdings.lineOf(HOLDING), AVAILABLE_FIELD));
+        flipABitOf(replica, stateOf(replica).holdings.lineOf(HOLDING), AVAILABLE_FIELD);
+    }
+
+    private static void flipABitOf(SimReplica replica, long record, int field) {
+        replica.tamper(machine -> BadMemory.flipLowestBit(record, field));
         replica.host().expectStops(DivergedException.class::isInstance);
     }
 
