@@ -54,12 +54,12 @@ public final class Proposer implements MachineAdapter.Observer {
     private long appliedTimeMs;
     private long toldTerm;
     private long toldTimeMs;
-    private long committedNs;
+    private long toldNs;
 
     public Proposer(Platform platform, Supplier<Leadership> replica, long ringBytes) {
         this.platform = platform;
         this.replica = replica;
-        committedNs = platform.nanoTime();
+        toldNs = platform.nanoTime();
         stopwatch = new Stopwatch((int) Math.min(MOST_TIMED_ENTRIES, 1 + ringBytes / RING_BYTES_PER_TIMED_ENTRY));
     }
 
@@ -142,10 +142,10 @@ public final class Proposer implements MachineAdapter.Observer {
         replica.get().onProof(proof);
     }
 
-    /** Whether this leader has long committed none of its commands, although it has some or has no room for any. */
+    /** Whether this leader has long released none of its commands, although it has some or has no room for any. */
     public boolean isStalled(long nowNs) {
         boolean heldUp = waiters.isEmpty() ? !replica.get().hasRoom() : nowNs - waiters.getFirst().arrivedNs > STALL_NS;
-        return heldUp && nowNs - committedNs > STALL_NS;
+        return heldUp && nowNs - toldNs > STALL_NS;
     }
 
     /** The log's time has come at least this far, going by this leader's latest applied command. Zero before the first of its term. */
@@ -177,6 +177,7 @@ public final class Proposer implements MachineAdapter.Observer {
             told = waiters.removeFirst();
             toldTerm = replica.get().term();
             toldTimeMs = applied.timeMs();
+            toldNs = platform.nanoTime();
             told.done.accept(applied);
         }
     }
@@ -185,7 +186,6 @@ public final class Proposer implements MachineAdapter.Observer {
     public void onCommit(long index, long nowNs) {
         while (!uncommitted.isEmpty() && uncommitted.getFirst().index <= index) {
             Waiter waiter = uncommitted.removeFirst();
-            committedNs = nowNs;
             // With one member, an entry can be proposed after the turn's clock was read.
             waiter.committedNs = Math.max(waiter.arrivedNs, nowNs);
         }
