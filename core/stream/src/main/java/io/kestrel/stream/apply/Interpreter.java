@@ -1,7 +1,7 @@
 package io.kestrel.stream.apply;
 
-import io.kestrel.protocol.Checksum;
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Checksum;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.NoOtherCase;

@@ -68,6 +68,7 @@ public final class Publisher {
     private long publishedId;
     private long consumedId;
     private @Nullable Pressure pressure;
+    private long pressureNs;
     private String trouble = "";
     private boolean silentWhileStalled;
 
@@ -155,6 +156,10 @@ public final class Publisher {
     /** The least that the receiver is known to have. */
     public Pressure pressure() {
         return pressure == null ? Pressure.NONE : pressure;
+    }
+
+    public boolean hasHeardOfPressureSince(long sinceNs) {
+        return pressure() != Pressure.NONE && pressureNs - sinceNs >= 0;
     }
 
     /** Whether the receiver has told this leader its pressure. */
@@ -324,6 +329,7 @@ public final class Publisher {
             waiting = !unconfirmed.isEmpty();
             sinceNs = platform.nanoTime();
             pressure = reported;
+            pressureNs = sinceNs;
             if (checked) {
                 // A receiver with another history says nothing about what has been consumed of this one.
                 publishedId = Math.max(publishedId, tail.id());

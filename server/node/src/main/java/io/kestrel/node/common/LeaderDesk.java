@@ -22,6 +22,7 @@ import io.kestrel.stream.apply.MachineAdapter;
 import io.kestrel.stream.apply.Proposer;
 import io.kestrel.stream.serve.ResultRelay;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -48,6 +49,7 @@ public final class LeaderDesk {
     private final Set<String> ownStreams = new HashSet<>();
 
     private Pressure pressure = Pressure.NONE;
+    private List<Integer> sendersShortOfRoom = List.of();
     private long nextPressureNs;
 
     public LeaderDesk(CommonParts node, Program program) {
@@ -66,6 +68,7 @@ public final class LeaderDesk {
         if (nowNs - nextPressureNs >= 0) {
             nextPressureNs = nowNs + 10_000_000;
             pressure = pressures.overall();
+            sendersShortOfRoom = pressures.sendersShortOfRoom(nowNs);
         }
         confirmations.poll(nowNs);
         program.releaseAnswers(nowNs);
@@ -301,6 +304,17 @@ public final class LeaderDesk {
 
     private NodeMessage.Tail tailOf(String stream, long attempt) {
         Position tail = adapter.inlet(stream).tail();
-        return new NodeMessage.Tail(stream, attempt, tail, adapter.machine().consumedId(stream, tail.id()), pressure);
+        return new NodeMessage.Tail(
+                stream, attempt, tail, adapter.machine().consumedId(stream, tail.id()), pressureOn(stream));
+    }
+
+    /** New orders would trade with those of a group that has no room for the fills, and whose traders may be unable to cancel. */
+    private Pressure pressureOn(String stream) {
+        for (int i = 0; i < sendersShortOfRoom.size(); i++) {
+            if (sendersShortOfRoom.get(i) != Streams.source(stream)) {
+                return pressure.worse(Pressure.CANCEL_ONLY);
+            }
+        }
+        return pressure;
     }
 }

@@ -1,8 +1,12 @@
 package io.kestrel.node.routes;
 
 import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.machine.MatchingCall;
 import io.kestrel.replication.raft.Handovers;
 import io.kestrel.stream.buffer.Buffers;
+import java.util.ArrayList;
+import java.util.List;
 
 /** How near this node is to running out of room. */
 public final class Pressures {
@@ -50,11 +54,29 @@ public final class Pressures {
         Pressure worst = ofGroupsDisks();
         for (Route route : routes.all()) {
             if (route.closesVenue()) {
-                worst = worst.worse(
-                        route.buffer.name().startsWith("receipts-") ? route.pressure(budgetBytes) : of(route));
+                worst = worst.worse(isOfReceipts(route) ? route.pressure(budgetBytes) : of(route));
             }
         }
         return worst;
+    }
+
+    /**
+     * At matching, the order-management groups that are short of room. They are no part of {@link #overall}, which would only tell a
+     * group its own pressure late. One that counts as lost closes nothing.
+     */
+    public List<Integer> sendersShortOfRoom(long nowNs) {
+        long sinceNs = nowNs - MatchingCall.Silence.LIMIT_MS * 1_000_000;
+        List<Integer> groups = new ArrayList<>();
+        for (Route route : routes.all()) {
+            if (isOfReceipts(route) && route.hasHeardOfPressureSince(sinceNs)) {
+                groups.add(Streams.destination(route.buffer.name()));
+            }
+        }
+        return groups;
+    }
+
+    private static boolean isOfReceipts(Route route) {
+        return route.buffer.name().startsWith("receipts-");
     }
 
     /** Whether every receiver that {@link #overall} depends on has been heard. Until then it may be higher. */

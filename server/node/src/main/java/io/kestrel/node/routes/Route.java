@@ -93,6 +93,10 @@ public final class Route {
         return publishers.stream().map(Publisher::pressure).reduce(Pressure.NONE, Pressure::worse);
     }
 
+    boolean hasHeardOfPressureSince(long sinceNs) {
+        return publishers.stream().anyMatch(publisher -> publisher.hasHeardOfPressureSince(sinceNs));
+    }
+
     boolean knowsReceiverPressure() {
         return publishers.stream().allMatch(Publisher::knowsPressure);
     }

@@ -1,21 +1,21 @@
 package io.kestrel.simulator.exchange;
 
-import io.kestrel.testkit.KnownBug;
-import io.kestrel.oms.tables.VenueTable;
-import io.kestrel.state.LongArray;
-import io.kestrel.state.Pool;
-import io.kestrel.protocol.NodeStatus;
-import io.kestrel.protocol.OmsChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.oms.tables.Accounts;
 import io.kestrel.oms.tables.OmsState;
+import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.replication.DivergedException;
 import io.kestrel.simulator.world.World;
 import io.kestrel.state.BadMemory;
+import io.kestrel.state.LongArray;
+import io.kestrel.state.Pool;
+import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -142,7 +142,8 @@ public class FlippedBitTest {
         KnownBug.expectFailure(
                 "S15",
                 "have contradicted its orders",
-                () -> assertThat(leader.status().map(NodeStatus::alarms).orElse(List.of())).isEmpty());
+                () -> assertThat(leader.status().map(NodeStatus::alarms).orElse(List.of()))
+                        .isEmpty());
     }
 
     private OmsReply transfer(String key, long units) {

@@ -1,17 +1,17 @@
 package io.kestrel.simulator.exchange;
 
-import io.kestrel.matching.MatchingMachine;
-import io.kestrel.simulator.world.SimDisk;
-import java.util.function.BiConsumer;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
 import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.TraderOptions;
+import io.kestrel.matching.MatchingMachine;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
+import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +62,8 @@ public class StalledCommitsTest {
         floor.await("it rests", () -> quoter.session.unanswered() == 0);
         Group oms = floor.exchange.group("oms-1");
 
-        oms.others(floor.exchange.awaitLeader(oms)).forEach(follower -> follower.host().disk().setHung("apply", true));
+        oms.others(floor.exchange.awaitLeader(oms))
+                .forEach(follower -> follower.host().disk().setHung("apply", true));
         busy.order(1_000, true, TimeInForce.IOC);
 
         floor.world.runFor(15 * World.SECONDS);

@@ -80,9 +80,11 @@ final class TradingFloor {
         return new TradingFloor(1, 1L << 30, 1L << 30, 7, timeoutMs);
     }
 
-    private TradingFloor(int omsGroups, long reportRetentionBytes, long budgetBytes, long seed, long electionTimeoutMs) {
+    private TradingFloor(
+            int omsGroups, long reportRetentionBytes, long budgetBytes, long seed, long electionTimeoutMs) {
         world = new World(seed);
-        Tuning tuning = new Tuning(electionTimeoutMs, 256 << 10, 1 << 20, 16 << 10, 64 << 10, 100, budgetBytes, reportRetentionBytes);
+        Tuning tuning = new Tuning(
+                electionTimeoutMs, 256 << 10, 1 << 20, 16 << 10, 64 << 10, 100, budgetBytes, reportRetentionBytes);
         ExchangeSize shape = new ExchangeSize(3, omsGroups, 1, 1, tuning);
         exchange = new Exchange(world, shape);
         usual = shape.config("simulated");
