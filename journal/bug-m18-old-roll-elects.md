@@ -70,7 +70,8 @@ The bus sends no fences, so nobody kept its roll, and it could go back alone.
 
 **It does not wait for good.** A restore on separate hosts reads the bus while order management and matching are stopped or lost, and the disaster may have rebooted it. To the bus, that run is the same as one in which it has gone
 back and the others are merely down. So after a second without answers it elects a leader, and asks on until most nodes of one group have answered. A false leader then stops. Until `oms-1` has had a leader, a rebooted bus serves no outside key and trims nothing.
+So such a leader can mislead only whoever holds the cluster secret while every other group is silent, which is the restore, `sync` or forced admission that needs it. Making the bus wait until one of those asks would leave them the same answer.
 
 **Cost.** After reboots, the bus's election takes a second longer while any node that it asks is down.
 
-**Tests.** `aBusThatGoesBackAloneElectsNobody` replaces the expected failure. `aBusThatNobodyAnswersLeadsOnlyUntilAGroupThatRemembersReturns` is new, and caught a first version that stopped asking if the old disk had not started rules 6.
+**Tests.** `aBusThatGoesBackAloneElectsNobody` replaces the expected failure. `norDoesOneThatNobodyAnswersAndItStaysOutOnceAGroupThatRemembersReturns` marks the election as an expected failure, and demands the stop. It caught a first version that stopped asking if the old disk had not started rules 6.

@@ -603,10 +603,11 @@ class MembersTest {
     }
 
     @Test
-    void aBusThatNobodyAnswersLeadsOnlyUntilAGroupThatRemembersReturns() {
+    void norDoesOneThatNobodyAnswersAndItStaysOutOnceAGroupThatRemembersReturns() {
         var bus = new OutgrownBus();
         bus.others.forEach(other -> other.host.cutPower());
-        bus.venue.await("the founder leads", bus.founder.start()::leads);
+        boolean led = bus.venue.world.runUntil(bus.founder.start()::leads, 10 * World.SECONDS);
+        KnownBug.expectFailure("M18", "it leads alone", () -> assertThat(led).as("it leads alone").isFalse());
 
         bus.others.get(0).start();
 

@@ -1,5 +1,6 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.testkit.KnownBug;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
@@ -80,6 +81,22 @@ class DeadlinesTest {
         rest(alice);
         floor.world.runFor(World.SECONDS);
         assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(2);
+    }
+
+    @Test
+    void norDoesItCostOneThatIsSentBeforeTheGroupsHaveComparedTheirTimes() {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
+        hostsOf("matching-1").forEach(host -> host.jumpWallClock(60_000));
+
+        for (int order = 0; order < 10; order++) {
+            rest(alice);
+            floor.world.runFor(100 * World.MILLIS);
+        }
+
+        KnownBug.expectFailure(
+                "ground-2",
+                "CANCELLED",
+                () -> assertThat(alice.reports).containsOnly(Report.Kind.ACCEPTED));
     }
 
     /** The pause is too short for an election, so the block is not sent again with a fresh time. */
