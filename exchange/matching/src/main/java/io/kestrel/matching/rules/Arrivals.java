@@ -109,7 +109,7 @@ public final class Arrivals {
         if ((item.options & Request.CAPPED) != 0 && ruleBook.hasRules6()) {
             executions.cap(item);
         }
-        if (item.isLateAt(sendersTimeMs != 0 ? sendersTimeMs : executions.timeMs())) {
+        if (item.isLateAt(Math.max(executions.timeMs(), sendersTimeMs))) {
             return turnAway(item, CancelReason.DEADLINE);
         }
         return (anyRestricted || item.hasTerms()) ? screen(item) : trade(item, item.price, false);
