@@ -17,6 +17,10 @@ matching's leader (`TimeWatch`) logs a command that writes a receipt for no orde
 | Refuse orders until the offset is known | A wrong clock must refuse no order, and the offset can go stale again |
 
 **Left.** An order that comes within a second of a step, or of the first listing beside wrong clocks, can still be cancelled.
+To matching, a block whose sender has not yet heard of the step is the same as one that was held up on its way for as long, and that one must not trade.
+The commit "Try judging deadlines by the sender's time alone" spared those orders, but let late ones in with healthy clocks, in 11 cases of `DeadlinesTest`. It was reverted.
+Asking the sender again about each late block would tell the two apart. But it could not tell the step from order management's return with slow clocks, where only matching's time stops late orders.
+`norDoesItCostOneThatIsSentBeforeTheGroupsHaveComparedTheirTimes` is expected to fail.
 
 **Test.** `evenIfMatchingsClocksAreTheLaterOnes` in the simulator's `DeadlinesTest`, which was an expected failure, and `aStepInAQuietMarketCostsNoLaterOrder`.
 

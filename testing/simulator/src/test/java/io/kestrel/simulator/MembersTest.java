@@ -607,7 +607,10 @@ class MembersTest {
         var bus = new OutgrownBus();
         bus.others.forEach(other -> other.host.cutPower());
         boolean led = bus.venue.world.runUntil(bus.founder.start()::leads, 10 * World.SECONDS);
-        KnownBug.expectFailure("M18", "it leads alone", () -> assertThat(led).as("it leads alone").isFalse());
+        KnownBug.expectFailure(
+                "M18",
+                "it leads alone",
+                () -> assertThat(led).as("it leads alone").isFalse());
 
         bus.others.get(0).start();
 

@@ -1,6 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import io.kestrel.testkit.KnownBug;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
@@ -18,6 +17,7 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,9 +94,7 @@ class DeadlinesTest {
         }
 
         KnownBug.expectFailure(
-                "ground-2",
-                "CANCELLED",
-                () -> assertThat(alice.reports).containsOnly(Report.Kind.ACCEPTED));
+                "ground-2", "CANCELLED", () -> assertThat(alice.reports).containsOnly(Report.Kind.ACCEPTED));
     }
 
     /** The pause is too short for an election, so the block is not sent again with a fresh time. */
