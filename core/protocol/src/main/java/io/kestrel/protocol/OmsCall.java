@@ -39,6 +39,16 @@ public sealed interface OmsCall {
     }
 
     /**
+     * Follows a resume that was sent to this group alone. Each other group answers through matching, behind any halt that waits in it,
+     * and is {@link OmsReply.Matching#unheard} until then. It needs an admin key.
+     */
+    @Tag(111)
+    record CallRoll(int instrument) implements OmsCall {
+        /** The version of the rules that it needs. */
+        public static final int RULES = 6;
+    }
+
+    /**
      * Ends an {@link OmsChange.SetTrading#admissionFirst}: asks matching for the state by which the group now admits requests,
      * unless that is open. It needs an admin key.
      *

@@ -61,8 +61,15 @@ public sealed interface OmsReply {
      * @param confirmed how many of those {@code sent} it has committed. A change of state counts once it has been decided
      * @param state the venue's, in that group
      * @param version the highest that this group has heard of any of that group's states
+     * @param unheard the order-management groups that have yet to answer the latest {@link OmsCall.CallRoll} there
      */
-    record Matching(int group, long sent, long confirmed, TradingState state, long version) {}
+    record Matching(
+            int group,
+            long sent,
+            long confirmed,
+            TradingState state,
+            long version,
+            @Since(6) List<Integer> unheard) {}
 
     /** {@code memory} is what the capacities were last made to fit. */
     @Tag(40)

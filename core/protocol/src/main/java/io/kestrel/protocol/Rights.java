@@ -131,6 +131,7 @@ public final class Rights {
     public static Rights toSend(OmsCall call) {
         if (call instanceof OmsCall.Admin
                 || call instanceof OmsCall.RestrictBooks
+                || call instanceof OmsCall.CallRoll
                 || call instanceof OmsCall.SealRequests) {
             return ADMINS;
         }

@@ -48,7 +48,7 @@ public final class OmsClient {
     /**
      * Needs an admin key. After a timeout send the same one again. A change is refused if another to the same setting overtakes
      * it, so however late a copy arrives, it undoes nothing. A change of state returns once matching has made it, and
-     * applies to the accounts of every group.
+     * applies to the accounts of every group. A resume also waits until no other group has an earlier halt that could undo it.
      */
     public OmsReply.Done change(OmsChange change) {
         return change instanceof OmsChange.Transfer
@@ -58,6 +58,21 @@ public final class OmsClient {
 
     /** The same for a change that rests on an earlier {@link #venue}. It is refused if its setting has been changed since. */
     public OmsReply.Done change(OmsChange change, OmsReply.Venue seen) {
+        OmsReply.Done done = changeAsOneOfAll(change, seen);
+        if (change instanceof OmsChange.SetTrading trading
+                && trading.state() == TradingState.OPEN
+                && !trading.admissionFirst()
+                && seen.rulesVersion() >= OmsCall.CallRoll.RULES) {
+            call(new OmsCall.CallRoll(trading.instrument()), OmsReply.Done.class);
+            TradingChange pending = new TradingChange(this, trading);
+            pending.awaitOtherGroups(timeout);
+            pending.require(pending.outcome(timeout));
+        }
+        return done;
+    }
+
+    /** The same for a caller that takes the change to every group itself, so that a resume need not wait for the others. */
+    public OmsReply.Done changeAsOneOfAll(OmsChange change, OmsReply.Venue seen) {
         OmsReply.Done done = call(new OmsCall.Admin(identity, change, seen), OmsReply.Done.class);
         if (change instanceof OmsChange.SetTrading trading && !trading.admissionFirst()) {
             confirm(trading);

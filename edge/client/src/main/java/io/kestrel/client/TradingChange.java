@@ -22,13 +22,43 @@ final class TradingChange {
 
     /** Waits for matching to confirm all that the group has sent it so far, and returns the groups that have not. */
     List<String> unconfirmedAfter(Duration patience) {
+        return awaitedAfter(patience, TradingChange::unconfirmed);
+    }
+
+    /** Call it after an {@link io.kestrel.protocol.OmsCall.CallRoll}. */
+    void awaitOtherGroups(Duration timeout) {
+        List<String> awaited = awaitedAfter(
+                timeout,
+                (first, now, only) -> now.matching().stream()
+                        .filter(link -> only == 0 || link.group() == only)
+                        .flatMap(link -> link.unheard().stream())
+                        .distinct()
+                        .map(group -> "oms-" + group)
+                        .toList());
+        if (!awaited.isEmpty()) {
+            throw stillWaiting(
+                    awaited, timeout, "The books have opened, but a halt that waits there would close them again");
+        }
+    }
+
+    private static KestrelException stillWaiting(List<String> awaited, Duration timeout, String meanwhile) {
+        return new KestrelException("still waiting for " + String.join(" and ", awaited) + " after "
+                + timeout.toSeconds() + " s. " + meanwhile + "; send this again to be sure of it");
+    }
+
+    /** Names the groups that are waited for. {@code only} is the one matching group that counts, or zero. */
+    private interface Awaited {
+        List<String> of(OmsReply.Venue first, OmsReply.Venue now, int only);
+    }
+
+    private List<String> awaitedAfter(Duration patience, Awaited groups) {
         long startNs = System.nanoTime();
         int only = change.instrument() == 0
                 ? 0
                 : oms.listing(change.instrument()).instrument().matchingGroup();
         OmsReply.Venue first = oms.venue();
         for (OmsReply.Venue now = first; ; now = oms.venue()) {
-            List<String> awaited = awaited(first, now, only);
+            List<String> awaited = groups.of(first, now, only);
             long waitedNs = System.nanoTime() - startNs;
             if (awaited.isEmpty() || waitedNs > patience.toNanos()) {
                 return awaited;
@@ -37,7 +67,7 @@ final class TradingChange {
         }
     }
 
-    private static List<String> awaited(OmsReply.Venue first, OmsReply.Venue now, int only) {
+    private static List<String> unconfirmed(OmsReply.Venue first, OmsReply.Venue now, int only) {
         if (first.matching().isEmpty() || now.matching().isEmpty()) {
             // A leader of 0.4.0 gives only the sum.
             return now.awaitingReceipt() == 0 ? List.of() : List.of("matching");
@@ -54,12 +84,12 @@ final class TradingChange {
     TradingState outcome(Duration timeout) {
         List<String> awaited = unconfirmedAfter(timeout);
         if (!awaited.isEmpty()) {
-            throw new KestrelException("still waiting for " + String.join(" and ", awaited) + " after "
-                    + timeout.toSeconds() + " s. "
-                    + (change.state() == TradingState.OPEN
+            throw stillWaiting(
+                    awaited,
+                    timeout,
+                    change.state() == TradingState.OPEN
                             ? "New orders are already admitted, and wait too"
-                            : "New orders are already refused, but those admitted earlier may yet trade")
-                    + "; send this again to be sure of it");
+                            : "New orders are already refused, but those admitted earlier may yet trade");
         }
         if (change.instrument() != 0) {
             return oms.listing(change.instrument()).ownState();

@@ -89,6 +89,7 @@ final class Dispensables {
     private static boolean isDispensable(DirectBuffer message) {
         return Codec.isOfKind(message, Directive.SetState.class)
                 || Codec.isOfKind(message, Directive.Restrict.class)
+                || Codec.isOfKind(message, Directive.Relay.class)
                 || Codec.isOfKind(message, Directive.Protect.class);
     }
 

@@ -25,6 +25,7 @@ import io.kestrel.protocol.machine.Directive;
 import io.kestrel.protocol.machine.LostExchange;
 import io.kestrel.protocol.machine.MatchingCall;
 import io.kestrel.protocol.machine.Notice;
+import io.kestrel.protocol.machine.RollCall;
 import io.kestrel.replication.Image;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
@@ -220,6 +221,11 @@ public final class MatchingMachine implements Machine {
                 passOnSettings(wish);
             }
             answer(wish.instrument(), wish.place(), states.restrict(wish, omsGroup, sequence));
+        } else if (directive instanceof Directive.Relay relay) {
+            RollCall call = relay.call();
+            int receiver = omsGroup == call.asker() ? call.called() : call.asker();
+            meet(receiver);
+            tell(receiver, states.describe(call.instrument(), 0).with(call));
         } else if (directive instanceof Directive.Protect protect) {
             pull.protect(protect);
             silences.onBlock(omsGroup, true);
@@ -287,6 +293,11 @@ public final class MatchingMachine implements Machine {
     /** Whether a state or a setting has changed without this order-management group being told, so that the leader must log a {@link MatchingCall.Meet}. */
     public boolean hasLeftOut(int other) {
         return !knows(other) && (states.hasEverChanged() || !settings.isEmpty());
+    }
+
+    private void meet(int other) {
+        catchUp(other);
+        met.set(other, 1);
     }
 
     private void catchUp(int other) {
@@ -416,8 +427,7 @@ public final class MatchingMachine implements Machine {
         if (Codec.isOfKind(body, MatchingCall.Meet.class)) {
             int other = ((MatchingCall.Meet) MatchingCall.CODEC.decode(body)).omsGroup();
             entryTimeMs = timeMs;
-            catchUp(other);
-            met.set(other, 1);
+            meet(other);
             return new UnsafeBuffer(new byte[0]);
         }
         if (Codec.isOfKind(body, MatchingCall.TellTime.class)) {

@@ -41,6 +41,7 @@ import io.kestrel.protocol.SinceRules6;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.machine.LostExchange;
 import io.kestrel.protocol.machine.Notice;
+import io.kestrel.protocol.machine.RollCall;
 import io.kestrel.replication.Image;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
@@ -98,7 +99,8 @@ public final class OmsMachine implements Machine {
         Reporter reporter = new Reporter(state, outboxes.named(Streams.reports(group)));
         matching = new MatchingLink(group, state, outboxes);
         record = new RecordParts(state, outboxes.named(Streams.requests(group)));
-        receipts = new Receipts(group, state, reporter, record, matching, this::onBustStep, this::onSettings);
+        receipts = new Receipts(
+                group, state, reporter, record, matching, this::onBustStep, this::onSettings, this::onResumeElsewhere);
         sessions = new Logins(state, matching, reporter, this::publish);
         Treasury treasury = new Treasury(group, state);
         leases = sessions.leases();
@@ -283,6 +285,10 @@ public final class OmsMachine implements Machine {
         changes.write(entry, List.of());
     }
 
+    private void onResumeElsewhere(RollCall call, long timeMs) {
+        administration.onResumeElsewhere(call, timeMs);
+    }
+
     private void onSettings(Settings settings, long timeMs) {
         administration.onSettings(settings, timeMs);
     }
@@ -327,6 +333,9 @@ public final class OmsMachine implements Machine {
         }
         if (call instanceof OmsCall.AskTime && !state.venue.hasRules6()) {
             return "asking for matching's time needs version 6 of the rules";
+        }
+        if (call instanceof OmsCall.CallRoll && !state.venue.hasRules6()) {
+            return "calling the other groups needs version 6 of the rules";
         }
         if (call instanceof OmsCall.RestrictBooks && !state.venue.hasRules5()) {
             return "restricting the books needs version 5 of the rules";
@@ -397,6 +406,8 @@ public final class OmsMachine implements Machine {
             }
         } else if (call instanceof OmsCall.RestrictBooks restrict) {
             matching.states.askIfRestricted(restrict.instrument(), restrict.command());
+        } else if (call instanceof OmsCall.CallRoll roll) {
+            matching.callRoll(roll.instrument());
         } else if (call instanceof OmsCall.AskTime ask) {
             matching.askTime(ask.matchingGroup(), timeMs);
         } else if (call instanceof OmsCall.SetPressure pressure) {

@@ -25,7 +25,6 @@ import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.MatchingCall;
-import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -300,23 +299,6 @@ class SharedSettingsTest {
                 .extracting(report -> report.request, report -> report.reason, report -> report.cause)
                 .containsExactly(
                         tuple(resting, CancelReason.SELF_TRADE, cause), tuple(cause, CancelReason.UNFILLED, cause));
-    }
-
-    /** The resume goes through one group only, as {@code OmsClient.change} sends it, and is confirmed. */
-    @Test
-    void aHaltThatWaitsInAnotherGroupUndoesNoResumeThatSucceeded() {
-        oms(2).apply(new OmsChange.SetTrading(1, TradingState.HALTED));
-        oms(1).apply(new OmsChange.SetTrading(1, TradingState.OPEN));
-        exchange.match(oms(1), 1, ALL);
-        exchange.deliver("receipts-1-1", oms(1), ALL);
-        boolean confirmed = oms(1).venue().matching().stream().allMatch(link -> link.confirmed() == link.sent());
-        settle();
-
-        KnownBug.expectFailure(
-                "C4",
-                "HALTED",
-                () -> assertThat(confirmed ? book(1).state() : TradingState.OPEN)
-                        .isEqualTo(TradingState.OPEN));
     }
 
     @Test

@@ -204,7 +204,7 @@ public final class Broadcast {
         if (!stillHolds.test(groups.get(0))) {
             throw new KestrelException(OmsChange.OVERTAKEN);
         }
-        group.change(change, seen);
+        group.changeAsOneOfAll(change, seen);
     }
 
     /** A group that had yet to hear of the others' part in this change would have its next one refused. */

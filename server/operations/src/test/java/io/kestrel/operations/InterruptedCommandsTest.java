@@ -34,6 +34,7 @@ import io.kestrel.protocol.machine.MatchingCall;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.MemoryOutbox;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,6 +58,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class InterruptedCommandsTest {
     private static final Identity OPERATOR = new Identity(Scope.ADMIN, "operator", 1);
     private static final Instrument NEW = new Instrument(3, "NEW", "1", "1", 1);
+    private static final OmsChange HALT = new OmsChange.SetTrading(0, TradingState.HALTED);
+    private static final OmsChange RESUME = new OmsChange.SetTrading(0, TradingState.OPEN);
     private static final int NEVER = Integer.MAX_VALUE;
 
     private final Keys keys = new Keys(Keys.newClusterSecret());
@@ -137,6 +140,33 @@ final class InterruptedCommandsTest {
                     .containsOnly(after);
             assertThat(AgreementCheck.difference(groups)).isEmpty();
         }
+    }
+
+    @Test
+    void aResumeThroughOneGroupDoesNotSucceedWhileAHaltWaitsInAnother() {
+        restart();
+        machines.admit(NEVER, true);
+        machines.logInSecond(new OmsCall.Admin(OPERATOR, HALT));
+
+        assertThatThrownBy(() -> groups.get(0).within(Duration.ofSeconds(2)).change(RESUME))
+                .isInstanceOf(KestrelException.class);
+        assertThat(groups.get(0).venue().state()).isEqualTo(TradingState.OPEN);
+        machines.recover();
+        assertThat(machines.standing(1).state()).isEqualTo(TradingState.HALTED);
+
+        groups.get(0).change(RESUME);
+        assertThat(groups).allMatch(group -> group.venue().state() == TradingState.OPEN);
+    }
+
+    @Test
+    void aResumeThroughOneGroupOvertakesAHaltThatIsOnItsWayToAnother() {
+        restart();
+        OmsReply.Venue seen = groups.get(0).venue();
+
+        groups.get(1).change(RESUME);
+
+        assertThatThrownBy(() -> groups.get(0).change(HALT, seen)).hasMessageContaining(OmsChange.OVERTAKEN);
+        assertThat(machines.standing(1).state()).isEqualTo(TradingState.OPEN);
     }
 
     @Test
@@ -282,6 +312,8 @@ final class InterruptedCommandsTest {
         Machines() {
             matching.startRules(matching.rules().known(), timeMs);
             oms.forEach(machine -> machine.startRules(OmsMachine.RULES_VERSION, timeMs));
+            var twoGroups = new OmsCall.SetMemory(1L << 30, 1_000_000, 1, oms.size());
+            oms.forEach(machine -> machine.onCommand(OmsCall.CODEC.encode(twoGroups), timeMs));
         }
 
         private MemoryOutbox stream(String name) {
@@ -291,6 +323,10 @@ final class InterruptedCommandsTest {
         synchronized void admit(int calls, boolean withoutSecond) {
             callsLeft = calls;
             secondIsAway = withoutSecond;
+        }
+
+        synchronized void logInSecond(OmsCall call) {
+            oms.get(1).onCommand(OmsCall.CODEC.encode(call), timeMs);
         }
 
         synchronized void forceFirst() {

@@ -105,6 +105,10 @@ public sealed interface Directive {
     @Tag(6 << 3 | TAG_BITS)
     record BustVote(Bust bust, Bust.Status status) implements Directive {}
 
+    /** Only to a group under the sixth rules, which passes it to the call's other party. */
+    @Tag(7 << 3 | TAG_BITS)
+    record Relay(RollCall call) implements Directive {}
+
     /** Looks at a message of an orders stream without reading it. */
     static boolean isOne(Reader message) {
         return message.remaining() > 0 && (message.buffer().getByte(message.position()) & TAG_BITS) == TAG_BITS;

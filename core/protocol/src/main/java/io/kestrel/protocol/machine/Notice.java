@@ -18,6 +18,7 @@ public sealed interface Notice {
      * @param version the sequence at which it was set, or zero
      * @param answers the place of the receiver's {@link Directive} that this answers, or zero
      * @param settings at most one, of the same instrument
+     * @param calls at most one. It rides here because an older group can read no new kind of notice
      */
     @Tag(1)
     record State(
@@ -25,9 +26,15 @@ public sealed interface Notice {
             TradingState state,
             long version,
             long answers,
-            @Since(6) List<Settings> settings) implements Notice {
+            @Since(6) List<Settings> settings,
+            @Since(6) List<RollCall> calls)
+            implements Notice {
         public State with(Settings kept) {
-            return new State(instrument, state, version, answers, List.of(kept));
+            return new State(instrument, state, version, answers, List.of(kept), calls);
+        }
+
+        public State with(RollCall call) {
+            return new State(instrument, state, version, answers, settings, List.of(call));
         }
     }
 

@@ -81,7 +81,12 @@ public final class BookStates {
 
     public Notice.State describe(int instrument, long answers) {
         return new Notice.State(
-                instrument, stateOf(instrument), rows.get(rows.find(instrument, 0), VERSION), answers, List.of());
+                instrument,
+                stateOf(instrument),
+                rows.get(rows.find(instrument, 0), VERSION),
+                answers,
+                List.of(),
+                List.of());
     }
 
     /** Returns whether there is a new version. */

@@ -34,6 +34,8 @@ import io.kestrel.protocol.OmsReply.AuditEntry;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Settings;
+import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.machine.RollCall;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -111,6 +113,16 @@ public final class Administration {
                 new Identity(Scope.NODE, "force-admission", 1),
                 "went on from a forced member: changes made after the entry before this one may have been lost",
                 "");
+        publish(entry, List.of());
+    }
+
+    /** Counts another group's resume as a change here, so that it overtakes a halt which is still on its way to this group. */
+    public void onResumeElsewhere(RollCall call, long timeMs) {
+        var resume = new OmsCall.Admin(
+                new Identity(Scope.NODE, "oms-" + call.asker(), 1),
+                new SetTrading(call.instrument(), TradingState.OPEN));
+        AuditEntry entry = state.auditTrail.add(timeMs, resume.by(), "note " + AuditText.of(resume.change()), "");
+        recent.add(resume, entry);
         publish(entry, List.of());
     }
 

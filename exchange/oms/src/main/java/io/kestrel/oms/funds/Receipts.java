@@ -18,6 +18,7 @@ import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.machine.Notice;
 import io.kestrel.protocol.machine.PaddedCopy;
 import io.kestrel.protocol.machine.Receipt;
+import io.kestrel.protocol.machine.RollCall;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
 import io.kestrel.state.Prefetcher;
@@ -39,6 +40,7 @@ public final class Receipts {
     private final MatchingLink matching;
     private final ObjLongConsumer<Notice.BustStep> busts;
     private final ObjLongConsumer<Settings> settings;
+    private final ObjLongConsumer<RollCall> resumes;
     /** By matching group, the last sequence of the receipts applied. */
     private final LongArray receiptedThrough;
 
@@ -62,7 +64,9 @@ public final class Receipts {
             RecordParts record,
             MatchingLink matching,
             ObjLongConsumer<Notice.BustStep> busts,
-            ObjLongConsumer<Settings> settings) {
+            ObjLongConsumer<Settings> settings,
+            ObjLongConsumer<RollCall> resumes) {
+        this.resumes = resumes;
         this.settings = settings;
         this.busts = busts;
         this.matching = matching;
@@ -146,6 +150,11 @@ public final class Receipts {
                 told.settings().forEach(latest -> settings.accept(latest, entryTimeMs));
             }
             matching.states.onNotice(matchingGroup, told);
+            for (RollCall call : told.calls()) {
+                if (state.venue.hasRules6() && matching.rolls.onRelayed(matchingGroup, call)) {
+                    resumes.accept(call, entryTimeMs);
+                }
+            }
             if (told.instrument() == 0 || state.venue.matchingGroup(told.instrument()) != 0) {
                 reporter.announce(told.instrument(), timeMs);
             }

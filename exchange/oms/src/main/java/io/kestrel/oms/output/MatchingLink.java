@@ -43,6 +43,7 @@ public final class MatchingLink {
     public final TradingStates states;
     public final SettingsPublisher settings;
     public final Protection protection;
+    public final RollCalls rolls;
 
     private final int omsGroup;
     private final OmsState state;
@@ -83,6 +84,7 @@ public final class MatchingLink {
         protection = new Protection(state, this);
         rules = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
         clocks = new MatchingClocks(state);
+        rolls = new RollCalls(omsGroup, state, states);
     }
 
     /** Whether both this group and that one are known to have started the fifth rules, so that it can read a prefix. */
@@ -114,6 +116,14 @@ public final class MatchingLink {
         if (state.venue.hasRules6() && state.venue.matchingGroups().contains(group)) {
             clocks.onQuestion(group, timeMs);
             states.greet(group);
+        }
+    }
+
+    public void callRoll(int instrument) {
+        for (int group : state.venue.matchingGroups()) {
+            if ((instrument == 0 || state.venue.matchingGroup(instrument) == group) && !isBefore6(group)) {
+                rolls.call(group, instrument);
+            }
         }
     }
 

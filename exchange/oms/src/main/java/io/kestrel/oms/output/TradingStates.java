@@ -9,6 +9,7 @@ import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.Directive;
 import io.kestrel.protocol.machine.Notice;
+import io.kestrel.protocol.machine.RollCall;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Table;
 import java.util.List;
@@ -111,6 +112,11 @@ public final class TradingStates {
     private void admitBy(int instrument, TradingState state) {
         venue.setState(
                 instrument, state.stricter(venue.isRetired(instrument) ? TradingState.CANCEL_ONLY : TradingState.OPEN));
+    }
+
+    void relay(int group, RollCall call) {
+        timesAsked.add(group, 1);
+        matching.direct(group, new Directive.Relay(call));
     }
 
     void publish(int group, Settings settings) {
@@ -260,7 +266,8 @@ public final class TradingStates {
                 ? Math.min(lastDecided.get(group), sent.lastAnswered(group))
                 : sent.lastAnswered(group);
         TradingState state = venue.hasRules5() ? venueIn(group) : venue.state(0);
-        return new OmsReply.Matching(group, sentTo(group), confirmed, state, highestVersions.get(group));
+        return new OmsReply.Matching(
+                group, sentTo(group), confirmed, state, highestVersions.get(group), matching.rolls.unheard(group));
     }
 
     private boolean isAwaited(int group) {
@@ -279,7 +286,7 @@ public final class TradingStates {
         return STATES[(int) cache.get(cache.find(0, group), STATE)];
     }
 
-    private long sentTo(int group) {
+    long sentTo(int group) {
         return sent.lastAnswered(group) + sent.waiting(group);
     }
 }

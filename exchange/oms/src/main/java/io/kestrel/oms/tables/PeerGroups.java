@@ -1,8 +1,10 @@
 package io.kestrel.oms.tables;
 
+import io.kestrel.protocol.Addressees;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The venue's order-management groups, as far as this one knows them. Its own number proves the lower ones, and that alone
@@ -28,6 +30,11 @@ public final class PeerGroups {
         return count() == 1;
     }
 
+    public IntStream others(int own) {
+        return IntStream.rangeClosed(1, Math.min(Math.max(own, count()), Addressees.MAX_GROUP))
+                .filter(other -> other != own);
+    }
+
     public void setCount(int groups) {
         // A leader says zero if it proposed this before it saw the third rules start.
         if (groups != 0 || !isAwaited()) {
@@ -48,9 +55,8 @@ public final class PeerGroups {
         RefusedException.refuseIf(
                 isAwaited(),
                 "this group has just been upgraded, and has yet to learn of the others; send the same transfer again, under the same key");
-        int groups = Math.max(own, count());
-        for (int other = 1; other <= groups; other++) {
-            if (other != own && !clearedBy.contains(other)) {
+        for (int other : others(own).toArray()) {
+            if (!clearedBy.contains(other)) {
                 throw new RefusedException(
                         "oms-" + other + " has not cleared this key, and a key is paid once in the whole "
                                 + "venue; send the same transfer with this release's deposit or withdraw, Venue.transfer or "

@@ -164,6 +164,8 @@ public final class StreamCsv {
         } else if (directive instanceof Directive.BustVote vote) {
             state(row, "bust_" + label(vote.status().stage()), vote.bust().instrument());
             row.append(vote.bust().id().resultId());
+        } else if (directive instanceof Directive.Relay relay) {
+            state(row, "ask", relay.call().instrument());
         } else if (directive instanceof Directive.Restrict restrict) {
             state(row, restrict.onlyAsks() ? "ask" : label(restrict.state()), restrict.instrument());
         } else {
