@@ -42,9 +42,7 @@ act alike in both runs, and serving in the first publishes a wrong result in the
 
 ## The finder's other leads
 
-None was tried.
-
-- `kestrel snapshot NODE` on a member without a majority should hang, for the same reason.
-- A promotion under load, and `sync` from a lone restarted member, both see only released output.
+- `kestrel snapshot NODE` was expected to hang on a member without a majority, for the same reason. On real processes, a lone restarted member with unagreed entries refused at once, saying that it hears no leader.
+- A promotion under load, and `sync` from a lone restarted member, both see only released output. `sync` refuses a range that it lacks. The promotion was not tried.
 - [D30](bug-d30-guests-ids-used-twice.md) was open, yet `docs/trading/consumers.md` and `ConsumerList.End` may say that a guest's confirmation waits.
 - It did not run the cases of raft-4, raft-5, stress-1, S12, M18, D30 or D22 with a revoked key, nor a long replay, nor its random faults on groups of three or its mix of operator's commands.

@@ -390,6 +390,19 @@ class ReplayTest {
     }
 
     @Test
+    void noMemberIsSpareBesideOneThatReplays() {
+        restartSlowly(false);
+
+        assertThat(scenario.statusOf(leader).keepingUp()).containsOnly(leader.name(), current.name());
+        var removal = scenario.changeMembers(leader, List.of(leader, replaying));
+        scenario.exchange.await("the operator has an answer", removal::isDone);
+        assertThat(removal).isCompletedExceptionally();
+
+        finish();
+        assertThat(scenario.statusOf(leader).keepingUp()).hasSize(3);
+    }
+
+    @Test
     void aSnapshotIsDueAfterFiveSecondsOfApplying() {
         assertThat(scenario.statusOf(replaying).snapshotIndex()).isZero();
         replaying.host().setStepNs(SLOW_STEP_NS / 5);

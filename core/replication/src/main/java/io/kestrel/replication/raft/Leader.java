@@ -382,7 +382,7 @@ final class Leader implements Role {
                 .map(Invitation::progress);
         long healthy = 1
                 + Stream.concat(followers.stream(), joining)
-                        .filter(follower -> after.contains(follower.name) && succession.isHealthy(follower))
+                        .filter(follower -> after.contains(follower.name) && succession.canConfirm(follower))
                         .count();
         if (change.seenIndex() != 0 && history.membership.changedAt() > change.seenIndex()) {
             return "the members or the leader have changed since this was asked";
@@ -397,17 +397,17 @@ final class Leader implements Role {
         } else if (!after.contains(settings.name())) {
             return "hand over leadership before removing the leader";
         } else if (healthy <= after.size() / 2) {
-            return "only " + healthy + " of the " + after.size() + " members would be admitted and live";
+            return "only " + healthy + " of the " + after.size() + " members would be admitted, live and caught up";
         }
         appendMembers(members);
         return "";
     }
 
-    /** This node, the followers that could be counted on for a commit now, and an invited node that could be if it were one. */
+    /** This node, the followers that could be counted on for output now, and an invited node that could be if it were one. */
     List<String> keepingUp() {
         Stream<Progress> healthy = Stream.concat(
                         followers.stream(), Stream.ofNullable(invitation).map(Invitation::progress))
-                .filter(follower -> succession.isHealthy(follower)
+                .filter(follower -> succession.canConfirm(follower)
                         && !follower.fitness.diskStuck()
                         && follower.fitness.syncNs() < settings.stuckDiskNs());
         return Stream.concat(Stream.of(settings.name()), healthy.map(follower -> follower.name))

@@ -26,6 +26,7 @@ final class Succession {
 
     private static final int MOST_UNSYNCED_BYTES = 8 << 20;
 
+    private static final long MOST_LAG_NS = 1_000_000_000;
     private static final long FRESH_REACH_NS = 200_000_000;
 
     /** Until it has led for so long, a leader's {@link Stamina} may show a replay, which its followers have not had to do. */
@@ -127,6 +128,13 @@ final class Succession {
                 && platform.nanoTime() - follower.heardNs < timeoutNs
                 && follower.syncedIndex >= history.log.baseIndex()
                 && history.log.bytesAfter(follower.syncedIndex) < MOST_UNSYNCED_BYTES;
+    }
+
+    /** Whether it has also applied nearly as much as this node. Output waits for that, and not only for the commit. */
+    boolean canConfirm(Progress follower) {
+        return isHealthy(follower)
+                && follower.fitness.appliedIndex() >= 0
+                && backlogNs(follower) < applier.backlogNs() + MOST_LAG_NS;
     }
 
     /** What each follower that could take over now has just said of its reach. */
