@@ -130,11 +130,12 @@ class Matcher:
         side, terms = "buy" if taker.buy else "sell", LISTINGS[taker.instrument]
         result_id = self._result("fill", taker.instrument, taker.account, taker.number, maker.account, maker.number,
                                  price, lots, trade_id=stamp.trade_id)
-        fees = []
+        fees, charges = [], {}
         for order in (maker, taker):
             asset, units = terms.proceeds(order.buy, price, lots)
             fees.append(fee(units, order is maker))
             if fees[-1]:
+                charges[order.buy] = {"fee": fees[-1], "fee_asset": asset}
                 self.available[order.account, asset] -= fees[-1]
                 self.available[house_of(self.layout.group_of(order.account)), asset] += fees[-1]
         self.trades[f"trades-{self.layout.group_of(taker.account)}", self.group].append((self.request, (
@@ -147,7 +148,8 @@ class Matcher:
             beat = abs(order.price - price)
             order.filled += lots
             order.improvement += beat * lots
-            self._shrink(order, lots, "fill", trade_id=stamp.trade_id, maker=order is maker, beat=beat)
+            self._shrink(order, lots, "fill", trade_id=stamp.trade_id, maker=order is maker, beat=beat,
+                         **charges.get(order.buy, {}))
 
     def _take_off(self, order, lots, reason="requested"):
         kind = "cancelled" if lots == order.open else "reduced"

@@ -152,7 +152,7 @@ def one_time_and_id(checks):
 
 
 def averages_exact(checks):
-    """-  An order's average price is that of its fills, whatever it is amended to"""
+    """-  An order's average price and fees are those of its fills, whatever it is amended to"""
     count = 0
     for account, trading in checks.record.accounts.items():
         for reports, group in product((trading.reports, trading.replayed), range(1, checks.record.layout.groups + 1)):

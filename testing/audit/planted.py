@@ -263,6 +263,11 @@ def websocket_gives_another_trade_id(record):
     return with_report(record, report, stamp=report.stamp._replace(trade_id="1-1-0")), money.one_time_and_id
 
 
+def report_gives_another_fee(record: Record) -> tuple:
+    report = first_execution(record, 1, "fill")
+    return with_report(record, report, body=report.body._replace(fee=report.body.fee + 1)), money.averages_exact
+
+
 def fix_gives_another_time(record):
     return (with_fix(record, "fill", lambda report: report._replace(
         stamp=report.stamp._replace(time_ms=report.stamp.time_ms + 1))), Checks.fix_reports_once)
@@ -479,7 +484,7 @@ ALL = (accepted_without_a_majority, bus_loses_a_result, tail_repeats_an_id, one_
        day_closes_without_a_deposit, finished_day_changes, restore_comes_up_open, restore_revives_a_key,
        restore_uses_an_id_again, restore_drops_a_ledgers_row, admission_revives_a_key, useless_elections_hide_a_stall,
        fee_comes_before_its_trade, order_outlives_its_expiry, seller_is_not_told_of_a_bust, watcher_gets_a_report_twice,
-       drop_copy_loses_a_report, small_order_is_accepted)
+       drop_copy_loses_a_report, small_order_is_accepted, report_gives_another_fee)
 
 
 def missed(clean, breached):

@@ -40,6 +40,8 @@ class Execution(NamedTuple):
     maker: bool = False
     beat: int = 0
     cause: int = 0
+    fee: int = 0
+    fee_asset: int = 0
 
 
 class Misnumbered(NamedTuple):

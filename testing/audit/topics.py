@@ -8,7 +8,8 @@ from collections.abc import Iterable
 
 from cluster import Stuck
 from layout import generation_of
-from wire import decode, number_at
+from venue import LISTINGS
+from wire import decode, number_at, unzigzag
 
 FETCH, METADATA, VERSION, ALL_TOPICS = 1, 3, 4, -1
 READ_COMMITTED, TRANSACTIONAL, CONTROL = 1, 16, 32
@@ -121,10 +122,12 @@ def _row(stream, value):
     if kind == "changes":  # Its time, its place among the trades and its number.
         fields = decode(value[26:] + bytes(1))[:3]
     elif kind == "trades":
-        *fields, generation, taker_buys, buyers_request, sellers_request, maker_fee, taker_fee = _padded(
-            decode(value[26:26 + length])[:14], 14)
+        *fields, generation, taker_buys, buyers_request, sellers_request, maker_fee, taker_fee, auction = _padded(
+            decode(value[26:26 + length]), 15)
         fields += [f"{generation}-{fields[0]}-{fields[1]}", "buy" if taker_buys else "sell", buyers_request,
-                   sellers_request, _signed(maker_fee), taker_fee]
+                   sellers_request, unzigzag(maker_fee), taker_fee]
+        if auction not in (0, fields[2] not in LISTINGS):  # Those have no auctions, and `tail` has no such column.
+            fields.append(f"auction {auction}")
     else:
         fields = _result(decode(value[26:26 + length]), f"{generation_of(message_id)}-{group}-{message_id}")
     return ",".join(map(str, (message_id, previous, *fields)))
@@ -135,7 +138,7 @@ def _result(fields, trade_id):
     sequence, instrument, account, request, *rest = fields[1 + addressees:]
     if kind in (0, 4):
         *rest, maker_rate, taker_rate = _padded(rest, 7)
-        name, rest = "fill", [*rest, trade_id, _signed(maker_rate), taker_rate, ""]
+        name, rest = "fill", [*rest, trade_id, unzigzag(maker_rate), taker_rate, ""]
     elif kind == 3:
         name, rest = "missed", ["", "", "", "", *rest, "", "", "", ""]
     elif kind == 1:
@@ -151,7 +154,3 @@ def _result(fields, trade_id):
 def _padded(fields: list[int], count: int) -> list[int]:
     """A message leaves out the zeroes at its end."""
     return [*fields, *[0] * (count - len(fields))]
-
-
-def _signed(zigzag: int) -> int:
-    return zigzag >> 1 ^ -(zigzag & 1)

@@ -6,7 +6,7 @@ import os
 
 from links import HEARTBEAT_S, Closed, Link
 from record import Answer, Execution, Misnumbered, Stamp
-from venue import BY_SYMBOL, EVERY, LISTINGS, decimal, multiple
+from venue import ASSETS, BY_SYMBOL, EVERY, LISTINGS, decimal, multiple
 
 WHOLE_TEXT = 0x81
 # A mask of zeroes leaves the text as it is.
@@ -46,7 +46,7 @@ def decode_report(message):
     if kind == "missed":
         return Execution(kind, request, instrument)
     terms, buy = LISTINGS[instrument], message["side"] == "buy"
-    price = multiple(message["price"], terms.tick)
+    price, fee_asset = multiple(message["price"], terms.tick), message.get("fee_asset", 0)
     lots, still_open, filled = (multiple(message[field], terms.lot) for field in ("quantity", "open", "filled"))
 
     def beat(field):
@@ -54,7 +54,7 @@ def decode_report(message):
 
     return Execution(kind, request, instrument, buy, price, lots, still_open, filled,
                      round(beat("average_price") * filled), message.get("maker", False), beat("fill_price"),
-                     message.get("cause", 0))
+                     message.get("cause", 0), multiple(message.get("fee", 0), f"1e-{ASSETS[fee_asset][1]}"), fee_asset)
 
 
 class Connection(Link):

@@ -2,6 +2,7 @@
 
 import hmac
 import os
+from itertools import islice
 
 from links import HEARTBEAT_S, Closed, Link
 from record import Answer, Execution, Misnumbered, Stamp
@@ -66,6 +67,10 @@ def signed(number):
     return (number + 2**63) % 2**64 - 2**63
 
 
+def unzigzag(number: int) -> int:
+    return number >> 1 ^ -(number & 1)
+
+
 def decode_report(data):
     """Returns the account, the report's number or 0, its body and its stamp."""
     account, head, number, request, *rest = decode(data)
@@ -73,7 +78,12 @@ def decode_report(data):
     body = decode_body(head, request, fields.__next__)
     if head & 15 in (6, 7):
         return account, 0, body, Stamp()
-    return account, number, body, Stamp(next(fields, 0), "-".join(map(str, list(fields)[:3 * (head & 15 == 2)])))
+    time_ms = next(fields, 0)
+    if head & 15 != 2:
+        return account, number, body, Stamp(time_ms)
+    trade_id = "-".join(map(str, islice(fields, 3)))
+    body = body._replace(fee=unzigzag(next(fields, 0)), fee_asset=next(fields, 0))
+    return account, number, body, Stamp(time_ms, trade_id)
 
 
 def decode_body(head, request, take):
