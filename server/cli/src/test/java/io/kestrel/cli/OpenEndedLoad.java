@@ -70,6 +70,7 @@ final class OpenEndedLoad implements Load.Observer, AutoCloseable {
         finishing = true;
         RulesStart start = new RulesStart(onTape(oldRulesNs, Long.MIN_VALUE), onTape(newRulesNs, Long.MAX_VALUE));
         CheckedRecord.check(tape, played.join().record(), Funding.AMPLE, Set.of(), start);
+        assertThat(played.join().progress().retakes()).isZero();
     }
 
     private long onTape(OptionalLong timeNs, long otherwise) {

@@ -80,6 +80,7 @@ class RepairTest {
                 var scratch = new ScratchCluster(dir, layout.port(ports.port()))) {
             var workload = new Workload(Workload.Mix.BURST, 1000, 20, 0, 4, 20, false, 1);
             Trial.Findings findings = new Trial(scratch, Generator.generate(workload), System.out::println)
+                    .losingLogins()
                     .script(scene -> {
                         scene.sleepUntil(Duration.ofSeconds(2));
                         for (String group : List.of("matching-1", "oms-1", "bus-1")) {
@@ -89,6 +90,7 @@ class RepairTest {
                     .run();
 
             assertThat(findings.record().count(Outcome.ACCEPTED)).isEqualTo(workload.requests());
+            assertThat(findings.played().progress().retakes()).isPositive();
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.NodeConfig;
 import io.kestrel.kafka.KafkaBus;
+import io.kestrel.lab.load.Load;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
@@ -59,7 +60,9 @@ final class TestCluster implements AutoCloseable {
     }
 
     List<String> ok(String command) {
-        return run(command).lines();
+        Run run = run(command);
+        assertThat(run.err()).doesNotContain(Load.RETAKEN);
+        return run.lines();
     }
 
     /** A file with the key of a scope and subject, such as {@code read risk}. */

@@ -50,6 +50,7 @@ public final class Trial {
     private Duration warmUp = Duration.ZERO;
 
     private boolean endsWithScript;
+    private boolean losesLogins;
     private @Nullable Path recordFolder;
 
     /**
@@ -82,6 +83,12 @@ public final class Trial {
     /** Refusals that the script provokes. Any other refusal of a funded request fails the trial. */
     public Trial allow(Set<Outcome> refusals) {
         allowed = Set.copyOf(refusals);
+        return this;
+    }
+
+    /** For a script that restores or forces an admission. In any other, no reconnect may be refused as superseded. */
+    public Trial losingLogins() {
+        losesLogins = true;
         return this;
     }
 
@@ -141,6 +148,9 @@ public final class Trial {
         Load.Played played = Load.play(cluster, tape, options, director);
         Waiting.forResult(director.scriptEnd);
         save(played.record());
+        if (!losesLogins && played.progress().retakes() > 0) {
+            throw new KestrelException(played.progress().retakes() + Load.RETAKEN);
+        }
         awaitRecovery();
         log.accept("Verifying the cluster");
         scratch.release().verify(cluster, finding -> log.accept("  " + finding));

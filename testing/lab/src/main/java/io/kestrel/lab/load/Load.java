@@ -23,6 +23,10 @@ import java.util.stream.LongStream;
 
 /** One playing of a tape: deposit, connect, send each request when it is due, and wait until everything has drained. */
 public final class Load {
+    /** Ends a warning, which only a restore, a forced admission or another client should cause. */
+    public static final String RETAKEN =
+            " reconnects were refused as superseded, and their accounts were taken over again";
+
     /** How long a load waits while nothing moves. */
     static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -138,6 +142,9 @@ public final class Load {
                 progress = load.progress();
             }
             players.complaint().lines().forEach(observer::onWarning);
+            if (progress.retakes() > 0) {
+                observer.onWarning(progress.retakes() + RETAKEN);
+            }
             Waits lag = players.finish(record.answers());
             if (recording) {
                 office.readBalances(HoldingKeys.on(tape), record.balances());
@@ -266,6 +273,7 @@ public final class Load {
                 scoreboard.total(Counter.REFUSED),
                 recorder.seen("results"),
                 recorder.seen("trades"),
-                scoreboard.total(Counter.DISCONNECTS));
+                scoreboard.total(Counter.DISCONNECTS),
+                scoreboard.total(Counter.RETAKES));
     }
 }

@@ -8,10 +8,18 @@ import java.util.Locale;
  * @param tapeUs the time on the tape's clock
  * @param results with {@code trades}: seen on the bus; zero unless recording
  * @param disconnects connections lost, and attempts that failed
+ * @param retakes those of them that were refused as superseded, after which the account was taken over again
  */
 public record LoadProgress(
-        long tapeUs, long sent, long answered, long refused, long results, long trades, long disconnects) {
-    static final LoadProgress NONE = new LoadProgress(0, 0, 0, 0, 0, 0, 0);
+        long tapeUs,
+        long sent,
+        long answered,
+        long refused,
+        long results,
+        long trades,
+        long disconnects,
+        long retakes) {
+    static final LoadProgress NONE = new LoadProgress(0, 0, 0, 0, 0, 0, 0, 0);
 
     @Override
     public String toString() {

@@ -290,6 +290,9 @@ final class PlayerLane implements DutyCycle {
         @Override
         public void onDisconnected(String cause) {
             scoreboard.count(index, Counter.DISCONNECTS);
+            if (cause.contains(": " + CloseCause.SUPERSEDED.label() + ": ")) {
+                scoreboard.count(index, Counter.RETAKES);
+            }
             if (!complained) {
                 complained = true;
                 target.complaints().accept("a connection failed: " + cause);

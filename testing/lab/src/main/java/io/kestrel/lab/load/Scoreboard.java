@@ -16,7 +16,8 @@ final class Scoreboard {
         SENT,
         ANSWERED,
         REFUSED,
-        DISCONNECTS
+        DISCONNECTS,
+        RETAKES
     }
 
     /** Each writer has cache lines of its own. */
