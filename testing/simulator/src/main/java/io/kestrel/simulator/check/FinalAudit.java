@@ -243,8 +243,11 @@ public final class FinalAudit {
         if (request.entersOrder() && !accounts.get(request.account - 1).mayHavePaid(forwarded)) {
             throw new Violation(Rule.FUNDS, id + " has fee rates that were not its account's");
         }
-        if (forwarded.deadlineMs != 0 && !accounts.get(request.account - 1).givesDeadlines()) {
-            throw new Violation(Rule.ACCEPTED_ORDERS_SURVIVE, id + " has a deadline that its trader never gave");
+        long givenMs = accounts.get(request.account - 1).latestDeadlineMs(request.number);
+        if (forwarded.deadlineMs > givenMs && (givenMs == 0 || wiretap.allHaveKeptTrueTime())) {
+            throw new Violation(
+                    Rule.ACCEPTED_ORDERS_SURVIVE,
+                    id + " has a deadline of " + forwarded.deadlineMs + ", but its trader's was " + givenMs);
         }
         Map<Part, Answer> parts = accepted.computeIfAbsent(id, unused -> new HashMap<>());
         boolean waitsTwice = parts.entrySet().stream()

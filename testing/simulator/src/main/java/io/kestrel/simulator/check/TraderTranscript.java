@@ -75,7 +75,7 @@ public final class TraderTranscript {
     private long lastReport;
     private boolean lostReports;
     private boolean cancelsOnDisconnect;
-    private boolean givesDeadlines;
+    private final Map<Long, Long> latestDeadlinesMs = new HashMap<>();
 
     /** Each pair that it has been given, with the last request that it had made when the pair was certainly replaced. */
     private final Map<FeeRates, Long> ratesUntil = new HashMap<>(Map.of(FeeRates.NONE, Long.MAX_VALUE));
@@ -97,12 +97,14 @@ public final class TraderTranscript {
         return cancelsOnDisconnect;
     }
 
-    public void giveDeadlines(boolean gives) {
-        givesDeadlines = gives;
+    /** Each session that sends a request gives it a deadline of its own. This one is no later than that true time. */
+    public void giveDeadline(long request, long latestMs) {
+        latestDeadlinesMs.merge(request, latestMs, Math::max);
     }
 
-    boolean givesDeadlines() {
-        return givesDeadlines;
+    /** Zero if it never had one. */
+    long latestDeadlineMs(long request) {
+        return latestDeadlinesMs.getOrDefault(request, 0L);
     }
 
     /** Its orders may have these rates from now on. */

@@ -74,6 +74,10 @@ public final class Wiretap {
         }
     }
 
+    boolean allHaveKeptTrueTime() {
+        return groups.keySet().stream().allMatch(SimHost::hasKeptTrueTime);
+    }
+
     /** While all clocks are right, a sender can think another group's time ahead by no more than the run has lasted. */
     private long credibleTimeMs(SimHost sender, long claimedMs) {
         long latestMs = sender.epochMillis() + world.nowNs() / World.MILLIS;

@@ -24,8 +24,10 @@ import io.kestrel.simulator.check.Violation.Rule;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One production session for each account, in one process. After a restart they resume, and resend to be sure. */
 public final class Traders {
+    /** For whole milliseconds at each step of a deadline's way, and the drift that a gateway allows for. */
+    private static final int ROUNDING_MS = 10;
+
     static final int HEARTBEAT_MS = 200;
     static final int LONGEST_LIFE_MS = 400;
 
@@ -109,7 +114,6 @@ public final class Traders {
     /** By account, with zero for none. Call it before the sessions start. */
     public void setDeadlines(IntUnaryOperator millis) {
         deadlinesMs = millis;
-        records().forEach(record -> record.giveDeadlines(millis.applyAsInt(record.account()) != 0));
     }
 
     public long unanswered() {
@@ -149,6 +153,15 @@ public final class Traders {
         @Nullable
         TraderSession session;
 
+        /** Those of the session's unanswered requests, in true time. */
+        private final Map<Long, Long> deadlines = new HashMap<>();
+
+        private int lifeMs;
+        private long dialledMs;
+
+        /** How long the logon's reading of the clock may have been on its way, by which a deadline may be longer. */
+        private long readingMs;
+
         Trader(TraderTranscript record) {
             this.record = record;
         }
@@ -158,9 +171,12 @@ public final class Traders {
                     session == null || world.chance(0.5) ? 0 : session.cursor().streamId();
             answeredThrough = Math.max(0, answeredThrough - world.random().nextInt(5));
             answeredAhead.clear();
+            deadlines.clear();
+            lifeMs = deadlinesMs.applyAsInt(record.account());
+            dialledMs = host.trueEpochMillis();
             TraderOptions options = TraderOptions.DEFAULT
                     .withHeartbeatMs(HEARTBEAT_MS)
-                    .withDeadlineMs(deadlinesMs.applyAsInt(record.account()))
+                    .withDeadlineMs(lifeMs)
                     .withResumeAfter(new ReportCursor(record.lastReport(), streamId))
                     .withFirstRequest(answeredThrough + 1);
             if (record.cancelsOnDisconnect()) {
@@ -172,13 +188,29 @@ public final class Traders {
         void sendNew() {
             TraderSession open = requireNonNull(session);
             while (open.isLoggedOn() && open.nextRequest() <= record.lastRequest()) {
+                if (lifeMs != 0) {
+                    long deadlineMs = host.trueEpochMillis() + lifeMs;
+                    deadlines.put(open.nextRequest(), deadlineMs);
+                    noteDeadline(open.nextRequest(), deadlineMs);
+                }
                 open.send(record.request(open.nextRequest()));
             }
+        }
+
+        private void noteDeadline(long request, long deadlineMs) {
+            record.giveDeadline(request, deadlineMs + readingMs + ROUNDING_MS);
+        }
+
+        @Override
+        public void onLoggedOn(TraderMessage.LoggedOn loggedOn) {
+            readingMs = host.trueEpochMillis() - dialledMs;
+            deadlines.forEach(this::noteDeadline);
         }
 
         @Override
         public void onAnswer(Report answer) {
             record.onAnswer(answer);
+            deadlines.remove(answer.request);
             if (answer.request <= answeredThrough || !answeredAhead.add(answer.request)) {
                 throw new Violation(Rule.EXACTLY_ONCE, "one session answered a request twice: " + answer);
             }
@@ -215,6 +247,7 @@ public final class Traders {
         @Override
         public void onDisconnected(String cause) {
             note("is disconnected: " + cause);
+            dialledMs = host.trueEpochMillis();
         }
 
         @Override

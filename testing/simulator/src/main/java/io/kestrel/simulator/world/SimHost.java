@@ -38,6 +38,7 @@ public final class SimHost {
     private long clockOriginNs;
     private long wallOffsetMillis = FIRST_EPOCH_MILLIS;
     private boolean clockHasJumped;
+    private boolean hasBeenSlow;
     private long stepNs;
     private int writesUntilHalt;
     private boolean haltCutsPower;
@@ -155,6 +156,7 @@ public final class SimHost {
     public void setStepNs(long ns) {
         note(ns > 0 ? "has a slow processor" : "has a quick processor again");
         stepNs = ns;
+        hasBeenSlow |= ns > 0;
         awakeSinceNs = world.nowNs();
     }
 
@@ -181,6 +183,11 @@ public final class SimHost {
         note("has its clock moved by " + millis + " ms");
         wallOffsetMillis += millis;
         clockHasJumped = true;
+    }
+
+    /** Within a turn, the steady clock of a slow processor runs ahead of all others. */
+    public boolean hasKeptTrueTime() {
+        return !clockHasJumped && !hasBeenSlow;
     }
 
     public boolean clockHasJumped() {
@@ -211,6 +218,11 @@ public final class SimHost {
 
     long nanoTime() {
         return clockOriginNs + world.nowNs();
+    }
+
+    /** As if its clock had never jumped. */
+    public long trueEpochMillis() {
+        return FIRST_EPOCH_MILLIS + world.nowNs() / World.MILLIS;
     }
 
     public long epochMillis() {
