@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The generated codecs beside the handwritten ones in 0.4.0's own jar. Fields that it lacks stay zero. */
+/** The generated codecs beside the handwritten ones in 0.4.0's own jar, and beside 0.5.0's. Fields that those lack stay zero. */
 class PreviousBytesTest {
     private static final int TRIES = 50_000;
 
@@ -41,8 +41,12 @@ class PreviousBytesTest {
     private final URLClassLoader old;
 
     PreviousBytesTest() throws IOException {
-        old = new URLClassLoader(
-                new URL[] {new PreviousRelease("0.4.0").jar().toUri().toURL()}, ClassLoader.getPlatformClassLoader());
+        old = load("0.4.0");
+    }
+
+    private static URLClassLoader load(String release) throws IOException {
+        return new URLClassLoader(
+                new URL[] {new PreviousRelease(release).jar().toUri().toURL()}, ClassLoader.getPlatformClassLoader());
     }
 
     @AfterEach
@@ -68,6 +72,28 @@ class PreviousBytesTest {
             assertThat(write(ours)).as("try %d", i).isEqualTo(bytes);
             assertThat(read(ours, bytes)).isEqualTo(read(theirs, bytes));
             assertThat(fields(ours, theirs)).isEqualTo(fields(theirs, theirs));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Request", "Result", "Report", "Trade", "BookChange"})
+    void whatTheLastReleaseWroteHasTheSameFieldsAndIsWrittenAlike(String type) throws Exception {
+        try (URLClassLoader last = load("0.5.0")) {
+            int sound = 0;
+            for (int i = 0; i < TRIES / 10; i++) {
+                Object theirs = make(last, "protocol." + type);
+                Object ours = make(today, "protocol." + type);
+                fill(theirs, ours);
+                byte[] bytes = write(theirs);
+                // Not all random values make a message.
+                if (read(theirs, bytes).equals("left 0")) {
+                    assertThat(read(ours, bytes)).as("try %d", i).isEqualTo("left 0");
+                    sound++;
+                    assertThat(fields(ours, theirs)).isEqualTo(fields(theirs, theirs));
+                    assertThat(write(ours)).isEqualTo(write(theirs));
+                }
+            }
+            assertThat(sound).isGreaterThan(TRIES / 20);
         }
     }
 
@@ -177,7 +203,7 @@ class PreviousBytesTest {
                         : type == int.class ? (Object) (int) (number & Integer.MAX_VALUE) : (Object) number;
                 field.set(theirs, value);
                 own.set(ours, value);
-            } else {
+            } else if (field.get(theirs) != null) {
                 fill(field.get(theirs), own.get(ours));
             }
         }
