@@ -80,6 +80,7 @@ class FixTrader(Trader):
     def __init__(self, account, key, cluster, rate, seed):
         super().__init__(account, key, "fix", cluster, rate * RATE_SHARE, seed)
         self.sent = []  # (type, fields), by sequence number from 1.
+        self.stand_in = "binary"
         self.expected = 1
         self.early = {}
         self.entered = []  # (time, request), with the ClOrdID as its number and the first ClOrdID as its target.
@@ -97,7 +98,8 @@ class FixTrader(Trader):
                 record.created.append(at)
                 record.requests.append(request._replace(
                     number=len(record.requests) + 1, target=self.numbers.get(request.target, 0),
-                    buy=request.buy and request.action == "new"))
+                    buy=request.buy and request.action == "new",
+                    client_order_id="" if request.action == "cancel" else str(request.number)))
         record.fix_changes = [self.replies[request.number] for _, request in self.entered if request.action != "new"]
 
     def close_out(self):
@@ -108,10 +110,11 @@ class FixTrader(Trader):
             for report in self._collect(self.connection, self.connection.reports_at_logon, numbered=True)]
         self.last_report = len(self.record.reports)
         self.connection.close()
+        self.stand_in = "websocket"  # A resend must repeat its client order ID, which binary requests cannot have.
         super().close_out()
 
     def _dial(self, protocol):
-        return super()._dial("binary")
+        return super()._dial(self.stand_in if protocol == "fix" else protocol)
 
     def _converse(self):
         self.connection = Link(self.random.choice(self.cluster.gateways["fix_port"]), self.cluster.authority)

@@ -18,6 +18,7 @@ class Request(NamedTuple):
     quantity: int = 0
     target: int = 0
     deadline_ms: int = 0
+    client_order_id: str = ""
 
 
 class Answer(NamedTuple):

@@ -29,6 +29,8 @@ def encode_request(request):
         message["target"] = request.target
     if request.deadline_ms:
         message["deadline_ms"] = request.deadline_ms
+    if request.client_order_id:
+        message["client_order_id"] = request.client_order_id
     return message
 
 
