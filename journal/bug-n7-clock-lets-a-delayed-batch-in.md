@@ -1,6 +1,6 @@
 # N7: a broker's clock that goes back can let a delayed batch in
 
-What is left of [K4](bug-k4-delayed-batch-lands.md). **No client of Kafka can keep the batch out.** One case is now repaired unaided.
+What is left of [K4](bug-k4-delayed-batch-lands.md). **No client of Kafka can keep the batch out.** The stream is repaired unaided, but a stock consumer that meets the batch stops once.
 
 **What it takes.** A batch is held up on an open connection. Meanwhile its broker is dropped, the others lose synced data, and it cuts its log to match them and leads again.
 And its clock is set back by about as long as all that took.
@@ -9,13 +9,20 @@ And its clock is set back by about as long as all that took.
 and no client can close another's connection. After the cut the log is one in which the same request had to be accepted. If the clock too reads what it read then, every input is the same, and so is the answer.
 A transaction for each batch would add the coordinator, whose log is not synced and can go back as well. `batches.pml` finds the run with `CUT_LOG OLDEST=0 NO_EXPIRY`.
 
-**What holds.** The batch has committed messages, so no ID gets other content. The leader reads back what it did not write, and raises an alarm at the gap. Kestrel's readers stop there, as does a stock consumer's check of the previous ID.
+**What holds.** The batch has committed messages, so no ID gets other content. The leader reads back what it did not write, and raises an alarm at the gap. A stock consumer's check of the previous ID fails there.
 
-**Repair.** The likeliest log to take such a batch is one that has lost everything. The next leader used to take the batch for the tail, and so never refilled the IDs before it.
-It now deletes the batch and writes the topic again, if no message there is in its place and it still has every ID from the topic's first.
+**Repair.** In a log that had lost everything, the next leader took the batch for the tail, and never refilled the IDs before it. In a trimmed topic, readers were even told that those had been trimmed.
 
-**Open.** A batch that lands behind messages, or in a trimmed topic or a sequel, stays, and stops stock consumers. Going on in a new topic was worked out on paper, and does not help: a stock consumer meets the batch before any closing record.
+| The batch lands | The leader |
+| --- | --- |
+| In a log with no message in its place | Deletes it and writes again, if it still has those IDs and earlier ones. The first fix did that only in a first topic that had never been trimmed |
+| In such a sequel, while its forerunners count | Deletes the topic, by its ID. The next fence meets the forerunner's closing record, and makes it again. Deleting records would tell readers that the forerunners have gone |
+| Behind messages | Writes on behind it, as before, and Kestrel's readers find their place. It now also moves the offset of a named stock consumer that has stopped at the batch |
+
+**Open, with no fix possible.** A running stock consumer has the batch within milliseconds, before any leader can act. A new topic does not help, since the batch lies before any closing record.
 Deleting through the batch would also delete messages that a consumer may not have read.
 
+**Cost.** A fence reads more only if the last batch is out of place. A sweep asks once more for the log's start for each outside consumer.
+
 **Tests.** `KafkaStaleBrokerTest.aDelayedBatchThatAClock...` was expected to fail until the repair. It lengthens the topic's limit by an hour and does not move a clock: the broker compares only the difference.
-The end of `KafkaContinuityTest.aGapThatAppearsBehind...` expects the open case to fail.
+Three tests of `KafkaContinuityTest`, from `readersGetPastADelayedBatch...` on, write such a batch themselves, and failed before the repair. The end of its `aGapThatAppearsBehind...` expects the open case to fail.

@@ -2,7 +2,10 @@ package io.kestrel.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Chain;
 import io.kestrel.kafka.broker.Brokers;
+import io.kestrel.kafka.broker.TopicName;
+import io.kestrel.kafka.broker.Topics;
 import io.kestrel.kafka.publish.Stranger;
 import io.kestrel.kafka.topic.TopicAudit;
 import io.kestrel.protocol.BusCall;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -72,6 +76,53 @@ class KafkaContinuityTest extends KafkaScenario {
 
         publish(leader, 200);
         KnownBug.expectFailure("N7", "[previous ID]", () -> assertTopicIsHistoryThrough(200));
+    }
+
+    @Test
+    void readersGetPastADelayedBatchThatLandsBehindMessages() {
+        publishAndStop(1, 100);
+        register("risk");
+        long stoppedAt = offsetOfId(100) + 1;
+        Stranger.writeDelayed(kafka.bootstrap(), topic, HISTORY.block(150, 155), 1);
+        commitOffset("risk", stoppedAt);
+
+        publish(leader(2), 200);
+        readThrough(bus.read(STREAM, Chain.after(99)), 99, 200);
+        await(() -> offsetOf("risk") > stoppedAt, () -> "the stock consumer's offset to be moved");
+        var next = StockConsumer.firstAfter(100, kafka.bootstrap(), topic, groupOf("risk"));
+        assertThat(ByteBuffer.wrap(next.value()).getLong(1)).isEqualTo(100);
+        assertThat(cursorOf("risk")).isEqualTo(100);
+    }
+
+    @Test
+    void aDelayedBatchIsNotTakenForTheTailOfATrimmedTopicThatHasLostTheRest() {
+        publishAndStop(1, 100);
+        var all = RecordsToDelete.beforeOffset(offsetOfId(100) + 1);
+        Brokers.await(
+                admin.deleteRecords(Map.of(settings.partition(STREAM), all)).all());
+        Stranger.writeDelayed(kafka.bootstrap(), topic, HISTORY.block(150, 155), 1);
+
+        Leader next = node(1, 2);
+        next.trimmedId = 100;
+        publish(next.fence(), 200);
+        readThrough(bus.read(STREAM, Chain.after(100)), 100, 200);
+        assertThat(bus.audit(STREAM, TIMEOUT))
+                .isEqualTo(new TopicAudit(Optional.empty(), Optional.of(HISTORY.at(100))));
+    }
+
+    @Test
+    void norForThatOfASequelWhoseForerunnerIsStillNeeded() {
+        publishAndStop(1, 100);
+        String sequel = topic + ".from-101.life-2-0";
+        try (var brokers = new Brokers(settings)) {
+            await(() -> new Topics(brokers).move(TopicName.of(sequel)).equals(sequel), () -> sequel);
+        }
+        letBatchesLastForEver(sequel);
+        Stranger.writeDelayed(kafka.bootstrap(), sequel, HISTORY.block(150, 155), 2);
+
+        publish(node(2, 2).fence(), 200);
+        readThrough(bus.read(STREAM, Chain.after(0)), 0, 200);
+        assertTopicIsHistoryThrough(200);
     }
 
     @Test

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.kestrel.client.Chain;
 import io.kestrel.kafka.broker.Brokers;
+import io.kestrel.kafka.broker.TopicName;
+import io.kestrel.kafka.broker.Topics;
 import io.kestrel.kafka.publish.Fence;
+import io.kestrel.protocol.BusCall;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,28 +68,55 @@ class KafkaRightsTest extends LoneBrokerScenario {
     }
 
     @Test
-    void aTransactionThatHangsUnderALostIdStopsOutputUntilTheRightToAlterIsGranted() throws IOException {
+    void aStreamLeavesATopicInWhichATransactionHangsUnderALostId() throws IOException {
+        copy(TRANSACTION_LOG);
+        publishAndStop(1, 100);
+        register("risk");
+        try (var release = new FirstRelease(settings, STREAM)) {
+            release.send(HISTORY.block(100, 110));
+        }
+        restoreExpiry();
+        restartWithoutTheRightToAlter("", TRANSACTION_LOG);
+
+        publishAndStop(2, 200);
+        Leader leader = leader(3);
+        publish(leader, 300);
+        readThrough(bus.read(STREAM, Chain.after(0)), 0, 300);
+        assertThat(bus.audit(STREAM, TIMEOUT).fault()).isEmpty();
+        assertThat(cursorOf("risk")).isZero();
+        await(() -> leader.alarms().toString().contains(topic + ".from-101.life-1-0"), leader.alarms()::toString);
+        expectFailure("K10", "id=100", () -> assertTopicIsHistoryThrough(300));
+
+        AclBinding alter = allow(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME, PatternType.LITERAL);
+        Brokers.await(admin.createAcls(List.of(alter)).all());
+        await(() -> leader.alarms().isEmpty(), () -> "the alarm to end");
+        assertTopicIsHistoryThrough(300);
+    }
+
+    @Test
+    void itLeavesOneThatHasNoMessageYetToo() throws IOException {
         copy(TRANSACTION_LOG);
         try (var release = new FirstRelease(settings, STREAM)) {
             release.send(HISTORY.block(0, 10));
         }
-        restoreExpiry();
+        String sequel = STREAM + ".from-1.life-1-0";
+        try (var brokers = new Brokers(settings)) {
+            await(
+                    () -> !new Topics(brokers)
+                            .move(TopicName.of(settings.name(sequel)))
+                            .isEmpty(),
+                    () -> sequel);
+        }
+        letBatchesLastForEver(settings.name(sequel));
+        try (var release = new FirstRelease(settings, sequel)) {
+            release.send(HISTORY.block(0, 10));
+        }
         restartWithoutTheRightToAlter("", TRANSACTION_LOG);
-        Leader leader = leader(1);
-        await(
-                () -> !leader.fencedAt.isEmpty() || leader.failures.toString().contains("left a transaction open"),
-                leader.failures::toString);
-        expectFailure(
-                "K10",
-                "left a transaction open",
-                () -> assertThat(leader.fencedAt).as(leader.failures::toString).isNotEmpty());
 
-        AclBinding alter = allow(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME, PatternType.LITERAL);
-        Brokers.await(admin.createAcls(List.of(alter)).all());
-        publish(leader, 100);
-
-        Brokers.await(admin.deleteAcls(List.of(alter.toFilter())).all());
-        assertTopicIsHistoryThrough(100);
+        publish(leader(1), 100);
+        readThrough(bus.read(STREAM, Chain.after(0)), 0, 100);
+        assertThat(register("risk").consumers()).containsExactly(new BusCall.Cursor("risk", 0));
+        assertThat(bus.audit(STREAM, TIMEOUT).fault()).isEmpty();
     }
 
     @Test

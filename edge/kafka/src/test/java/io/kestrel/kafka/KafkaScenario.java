@@ -125,9 +125,13 @@ public abstract class KafkaScenario {
 
     /** For a test of another rule, which must keep a delayed batch out by itself. */
     public void letBatchesLastForEver() {
+        letBatchesLastForEver(topic);
+    }
+
+    void letBatchesLastForEver(String name) {
         String never = Long.toString(Long.MAX_VALUE);
-        set(topic, LIFETIME, never);
-        await(() -> settingOf(topic, LIFETIME).equals(never), () -> "the setting");
+        set(name, LIFETIME, never);
+        await(() -> settingOf(name, LIFETIME).equals(never), () -> "the setting");
     }
 
     /** As a stock consumer does that gives no leader epoch. */

@@ -6,11 +6,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * One of a stream's topics. A stream moves on whenever the offsets of its topic might otherwise get later IDs than they had.
+ * One of a stream's topics. A stream moves on whenever the offsets of its topic might otherwise get later IDs than they had,
+ * or a transaction blocks it.
  *
  * @param first the name of the stream's first topic
  * @param firstId where the stream had come to when it moved here, or 1
- * @param life the {@link Epoch#life} of the restored or forced sender that moved here, or 0 for a first topic or a repair's
+ * @param life the {@link Epoch#life} of the sender that moved here, or 0 for a first topic or a repair's
  */
 public record TopicName(String first, long firstId, long life) {
     /** The last is the one that carries the stream. */
@@ -40,8 +41,9 @@ public record TopicName(String first, long firstId, long life) {
         return life / Epoch.FIRST_LIFE;
     }
 
+    /** Where only a higher ID makes a later name, it is too high. Readers then merely look in the forerunners first. */
     public TopicName sequel(long nextId, long nextLife) {
-        return new TopicName(first, Math.max(firstId, nextId), nextLife);
+        return new TopicName(first, Math.max(nextLife > life ? firstId : firstId + 1, nextId), nextLife);
     }
 
     public TopicName repairedFrom(long nextId) {

@@ -161,13 +161,24 @@ public final class Consumers {
         // One whose next message is gone keeps its bad offset, which is how it learns of that.
         boolean lost = offset < probe.startOffset(partition)
                 && (trimmedId < name.id() || (trimmedId == name.id() && (offset >= 0 || name.id() > name.startId())));
-        if (offset > nextOffset || lost) {
+        if (offset > nextOffset || lost || isStoppedByADelayedBatch(partition, name.id(), offset, nextOffset)) {
             try {
                 groups.commit(partition, keyOf(name), 0, nextOffset);
             } catch (UnknownMemberIdException running) {
                 // Only the group's members may commit for it now.
             }
         }
+    }
+
+    /** Whether a stock consumer at that offset would meet a gap, although the message after its own lies at {@code nextOffset}. */
+    private boolean isStoppedByADelayedBatch(TopicPartition partition, long id, long offset, long nextOffset) {
+        return offset >= probe.startOffset(partition)
+                && probe.first(partition, offset, nextOffset)
+                        .filter(met -> met.after().id() > id)
+                        .isPresent()
+                && probe.first(partition, nextOffset, probe.stableOffset(partition))
+                        .filter(next -> next.after().id() == id)
+                        .isPresent();
     }
 
     private List<Place> places(Registry registry, TopicPartition partition) {

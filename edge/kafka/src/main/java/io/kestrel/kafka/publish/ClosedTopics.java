@@ -10,6 +10,7 @@ import io.kestrel.kafka.topic.LeaderLog;
 import io.kestrel.kafka.topic.Probe;
 import io.kestrel.kafka.topic.TopicRecord;
 import io.kestrel.stream.Registry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.TopicPartition;
@@ -27,18 +28,28 @@ record ClosedTopics(Brokers brokers, String stream, Consumers consumers) {
     /** A running consumer's offset from a lost tail may lie just past the first. Kafka resets one that lies further on. */
     private static final int CLOSINGS = 2;
 
-    /** Adds at most one record to each topic. */
-    void mend(List<Registry.Name> names, Fence.Producer clock) {
+    /** Adds at most one record to each topic. Returns an alarm for each in which a transaction hides it. */
+    List<String> mend(List<Registry.Name> names, Fence.Producer clock) {
+        List<String> blocked = new ArrayList<>();
         List<TopicPartition> series = brokers.listing().lastKnown().series(stream);
         for (int next = 1; next < series.size(); next++) {
             TopicPartition closed = series.get(next - 1);
             try (var log = new LeaderLog(brokers, new Topics(brokers).find(closed.topic()))) {
+                TopicName sequel = TopicName.of(series.get(next).topic());
+                var lost = new LostProducers(brokers, log);
+                if (!lost.retire(lost.hanging())) {
+                    blocked.add("a transaction hangs in " + closed.topic()
+                            + ", so a stock consumer is not told that the stream goes on in " + sequel
+                            + ". Grant the right to Alter the cluster until this alarm ends");
+                    continue;
+                }
                 long endOffset = log.end().offset();
                 if (!endsWithClosings(log, endOffset) || consumers.anyResumesAt(names, closed, endOffset)) {
-                    close(log, endOffset, TopicName.of(series.get(next).topic()), clock.brokerTimeMs());
+                    close(log, endOffset, sequel, clock.brokerTimeMs());
                 }
             }
         }
+        return blocked;
     }
 
     private boolean endsWithClosings(LeaderLog log, long endOffset) {

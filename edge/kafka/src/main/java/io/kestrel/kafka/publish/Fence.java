@@ -14,12 +14,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
@@ -79,6 +77,9 @@ public final class Fence implements AutoCloseable {
             return markedMs + TimeUnit.NANOSECONDS.toMillis(atNs - markedNs);
         }
     }
+
+    /** Where the log ends, and whether a transaction hangs in it that we may not end. Readers then see nothing behind its start. */
+    record Seal(Probe.End end, boolean blocked) {}
 
     private final Brokers brokers;
     private final Topics.Topic topic;
@@ -147,18 +148,22 @@ public final class Fence implements AutoCloseable {
      * Where the log ends, with every other writer shut out. An end beyond a later fence will not do, since a cut of the
      * log could take that fence and its messages, and leave our anchor.
      */
-    Probe.End seal(Producer own) {
-        boolean retired = retireOthers(own);
+    Seal seal(Producer own) {
+        var lost = new LostProducers(brokers, log);
+        boolean retired = lost.retire(rivalsOf(own, producers()));
         Probe.End end = log.end();
         List<ProducerState> known = producers();
         requireLatest(known, own.id(), own.epoch(), ANCHOR_SEQUENCE);
+        if (!retired && !lost.hanging().isEmpty()) {
+            return new Seal(end, true);
+        }
         for (ProducerState other : rivalsOf(own, known)) {
             if (retired) {
                 throw overtaken();
             }
-            new LostProducers(brokers, log).requireGone(other, own, end);
+            lost.requireGone(other, own, end);
         }
-        return end;
+        return new Seal(end, false);
     }
 
     private Producer mark(int records, long reservedOffsets) {
@@ -171,27 +176,6 @@ public final class Fence implements AutoCloseable {
             marked = markAs(transactionalId, records, reservedOffsets);
         }
         return marked.get();
-    }
-
-    /**
-     * The marker covers one producer ID. If the coordinator has lost an earlier one, a marker is written for it directly,
-     * which also ends a transaction that it left hanging. Returns false if we lack the right to.
-     */
-    private boolean retireOthers(Producer own) {
-        try {
-            for (ProducerState other : rivalsOf(own, producers())) {
-                Brokers.await(brokers.admin()
-                        .abortTransaction(new AbortTransactionSpec(
-                                topic.partition(),
-                                other.producerId(),
-                                Short.MAX_VALUE,
-                                other.coordinatorEpoch().orElse(0)))
-                        .all());
-            }
-            return true;
-        } catch (ClusterAuthorizationException refused) {
-            return false;
-        }
     }
 
     private static List<ProducerState> rivalsOf(Producer own, List<ProducerState> known) {

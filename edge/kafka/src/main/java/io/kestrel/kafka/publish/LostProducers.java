@@ -6,11 +6,17 @@ import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.kafka.broker.Topics;
 import io.kestrel.kafka.topic.LeaderLog;
 import io.kestrel.kafka.topic.Probe;
+import java.util.List;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
- * Waits out a producer that the coordinator has lost, for a fence that may not write a marker for it.
+ * Shuts out the producers that the coordinator has lost, which a fence's marker does not cover. Without the right to, it waits them out.
  *
  * <p>A writer goes on only while the log ends with its own records. So once another fence has moved the end, all that it can
  * still add are the batches on their way, and those {@linkplain Appender#LIFETIME_MS expire}.
@@ -22,13 +28,54 @@ record LostProducers(Brokers brokers, LeaderLog log) {
     /** A broker looks for idle connections only now and then. */
     private static final long CLOSING_MS = 5_000;
 
+    /** Writes a marker for each directly, which also ends a transaction that it left hanging. Returns false if we lack the right to. */
+    boolean retire(List<ProducerState> lost) {
+        try {
+            for (ProducerState producer : lost) {
+                Brokers.await(brokers.admin()
+                        .abortTransaction(new AbortTransactionSpec(
+                                log.topic().partition(),
+                                producer.producerId(),
+                                Short.MAX_VALUE,
+                                producer.coordinatorEpoch().orElse(0)))
+                        .all());
+            }
+            return true;
+        } catch (ClusterAuthorizationException refused) {
+            return false;
+        }
+    }
+
+    /** Those with an open transaction that no coordinator will end. */
+    List<ProducerState> hanging() {
+        List<ProducerState> open = log.link().producersOf(log.topic()).stream()
+                .filter(producer -> producer.currentTransactionStartOffset().isPresent())
+                .toList();
+        if (open.isEmpty()) {
+            return open;
+        }
+        var unended = new ListTransactionsOptions()
+                .filterStates(List.of(
+                        TransactionState.ONGOING, TransactionState.PREPARE_ABORT, TransactionState.PREPARE_COMMIT));
+        List<Long> known = Brokers.await(
+                        brokers.admin().listTransactions(unended).all())
+                .stream()
+                .map(TransactionListing::producerId)
+                .toList();
+        // One that has ended meanwhile is not listed either.
+        List<ProducerState> later = log.link().producersOf(log.topic());
+        return open.stream()
+                .filter(producer -> !known.contains(producer.producerId()) && later.contains(producer))
+                .toList();
+    }
+
     /** Throws unless {@code lost} can add nothing behind {@code end}. */
     void requireGone(ProducerState lost, Fence.Producer own, Probe.End end) {
         String cause = "Kafka's coordinator has lost producer " + lost.producerId() + " of "
                 + log.topic().name();
         if (lost.currentTransactionStartOffset().isPresent()) {
-            throw new KestrelException(
-                    cause + ", which left a transaction open. Ending it takes the right to Alter the cluster");
+            throw new KestrelException("the fence of " + log.topic().name()
+                    + " waits for Kafka to end the transaction of producer " + lost.producerId());
         }
         boolean expiring = new Topics(brokers).expiresBatches(log.topic().name());
         if (expiring && isOutlived(lost, own, end)) {

@@ -37,6 +37,7 @@ final class TopicKeeper implements AutoCloseable {
     private volatile List<BusCall.Cursor> cursors = List.of();
     private volatile Optional<String> trouble = Optional.empty();
     private volatile Optional<String> closingTrouble = Optional.empty();
+    private volatile List<String> blockedTopics = List.of();
     private volatile boolean mayLackNames;
     private boolean tablesSound;
     private @Nullable Publication swept;
@@ -76,7 +77,7 @@ final class TopicKeeper implements AutoCloseable {
     /** Nothing that is wrong with an earlier topic may stop the stream. */
     private void mendClosedTopics(Publication session) {
         try {
-            new ClosedTopics(brokers, stream, tables.consumers)
+            blockedTopics = new ClosedTopics(brokers, stream, tables.consumers)
                     .mend(logged.names(), session.held().producer());
             closingTrouble = Optional.empty();
         } catch (KafkaException | KestrelException e) {
@@ -108,7 +109,9 @@ final class TopicKeeper implements AutoCloseable {
     List<String> alarms() {
         Optional<String> unsynced =
                 inspection.unsyncedOffsets().filter(cause -> tables.consumers.followsStockConsumer());
-        return Stream.concat(watch.fault().stream(), unsynced.stream()).toList();
+        return Stream.of(watch.fault().stream(), unsynced.stream(), blockedTopics.stream())
+                .flatMap(alarms -> alarms)
+                .toList();
     }
 
     @Override

@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.header.Header;
@@ -33,7 +34,8 @@ import org.apache.kafka.common.header.Header;
  * The tail is read on the connection that the batches go by, since any other may lead to a broker that is out of date.
  *
  * <p>A restored or forced sender cannot know how far its topic has ever reached, and a stock consumer may hold any offset. So it puts no
- * message there. When it has one, it closes the topic under its fence and moves to a sequel. For one thread.
+ * message there. When it has one, it closes the topic under its fence and moves to a sequel.
+ * Any sender does that at once if a transaction blocks the topic. For one thread.
  */
 final class TopicWriter {
     /** A coordinator forgets a transactional ID that has not been used for a week. */
@@ -73,19 +75,19 @@ final class TopicWriter {
             if (!session.confirmLeadership()) {
                 return;
             }
-            Probe.End end = fence.seal(producer);
+            Fence.Seal seal = fence.seal(producer);
+            Probe.End end = seal.end();
             log.onPublisher(producer.id());
             var probe = new Probe(brokers, log);
-            Optional<Probe.Tail> last = probe.last(partition, end.offset());
+            long readableOffset = seal.blocked() ? probe.stableOffset(partition) : end.offset();
+            Optional<Probe.Tail> last = probe.last(partition, readableOffset);
             if (last.filter(held -> hasOnlyDelayedBatches(probe, partition, held, session))
                     .isPresent()) {
-                Brokers.await(brokers.admin()
-                        .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(end.offset())))
-                        .all());
+                empty(log.topic(), probe, end.offset());
                 throw new ProducerFencedException(name + " had only a delayed batch, which has been deleted");
             }
             long tailOffset = last.map(Probe.Tail::offset).orElseGet(() -> probe.startOffset(partition));
-            probe.sequel(partition, tailOffset, end.offset()).ifPresent(this::moveTo);
+            probe.sequel(partition, tailOffset, readableOffset).ifPresent(this::moveTo);
             Probe.Tail tail = last.orElseGet(() -> tailOfEmpty(probe, partition, session.trimmed()));
             if (last.map(held -> held.position().id()).orElse(0L)
                     < session.trimmed().id()) {
@@ -99,14 +101,21 @@ final class TopicWriter {
                     Generations.isFounding(session.trimmed())
                             ? session.trimmed().id()
                             : 0);
+            List<Header> headers = List.of(BatchHeaders.of(session.epoch()));
+            var appender = new Appender(brokers.settings(), log, producer, headers, end.offset(), session::onHeld);
+            long life = session.epoch().life();
+            if (seal.blocked()) {
+                close(
+                        session,
+                        appender,
+                        name.sequel(afterId + 1, life),
+                        "a transaction hangs that only the right to Alter the cluster can end");
+            }
             makeUpForLostOffsets(
                     fence,
                     session,
                     session.bookmark(new Bookmarks.Mark(marked, afterId, end.offset()), tail.afterGap()));
             session.onFenced(partition, producer, tail.position(), end);
-            List<Header> headers = List.of(BatchHeaders.of(session.epoch()));
-            var appender = new Appender(brokers.settings(), log, producer, headers, end.offset(), session::onHeld);
-            long life = session.epoch().life();
             // Earlier releases stayed in their topic, so the life may have begun there.
             boolean mayStay = life == Math.max(Epoch.FIRST_LIFE, name.life())
                     || last.flatMap(Probe.Tail::epoch)
@@ -114,34 +123,58 @@ final class TopicWriter {
                             .isPresent();
             appendAll(session, appender, tail.position(), producer.markedNs() + RENEW_NS, block -> {
                 if (!mayStay) {
-                    close(session, appender, name.sequel(block.after().id() + 1, life));
+                    close(
+                            session,
+                            appender,
+                            name.sequel(block.after().id() + 1, life),
+                            "its sender was restored or forced");
                 }
             });
         }
     }
 
-    /** Whether the topic has lost everything and then taken batches out of place, and this sender can write it again from its start. */
+    /** Whether the topic has lost everything and then taken batches out of place, and this sender has those messages and earlier ones. */
     private static boolean hasOnlyDelayedBatches(
             Probe probe, TopicPartition partition, Probe.Tail tail, Publication session) {
-        TopicName name = TopicName.of(partition.topic());
-        long startId = session.trimmed().id();
-        // Readers take a deletion from a sequel to mean that its forerunners have gone too.
-        if (name.isSequel()
-                || startId != name.firstId() - 1
+        if (tail.placed()
                 || tail.epoch()
                         .filter(epoch -> epoch.life() == session.epoch().life())
-                        .isEmpty()
-                || probe.startOffset(partition) > 0
-                || probe.first(partition, 0, tail.offset() + 1)
-                                .orElseThrow()
-                                .after()
-                                .id()
-                        <= startId) {
+                        .isEmpty()) {
+            return false;
+        }
+        long startOffset = probe.startOffset(partition);
+        if (probe.first(partition, startOffset, tail.offset() + 1)
+                        .orElseThrow()
+                        .after()
+                        .id()
+                <= session.trimmed().id()) {
             return false;
         }
         var anyPlaced = new AtomicBoolean();
-        probe.scanOwn(partition, 0, tail.offset() + 1, false, own -> anyPlaced.getAndSet(true));
+        probe.scanOwn(partition, startOffset, tail.offset() + 1, false, own -> anyPlaced.getAndSet(true));
         return !anyPlaced.get();
+    }
+
+    /** Readers take a first deletion from a sequel to mean that its forerunners have gone too. So it goes whole, and the next fence makes it again. */
+    private void empty(Topics.Topic topic, Probe probe, long endOffset) {
+        if (forerunnersOf(probe, topic.partition()).isEmpty()) {
+            Brokers.await(brokers.admin()
+                    .deleteRecords(Map.of(topic.partition(), RecordsToDelete.beforeOffset(endOffset)))
+                    .all());
+        } else {
+            Brokers.await(brokers.admin()
+                    .deleteTopics(TopicCollection.ofTopicIds(List.of(topic.id())))
+                    .all());
+        }
+    }
+
+    /** The topics that readers may still take for a part of this one. */
+    private List<TopicPartition> forerunnersOf(Probe own, TopicPartition partition) {
+        if (!TopicName.of(partition.topic()).isSequel() || own.startOffset(partition) > 0) {
+            return List.of();
+        }
+        List<TopicPartition> listed = brokers.listing().now().series(stream);
+        return listed.subList(0, Math.max(0, listed.indexOf(partition)));
     }
 
     /** If a fence has found the topic behind its sender's trim point, tells that point once. For any thread. */
@@ -158,24 +191,23 @@ final class TopicWriter {
      * again as if it had been trimmed as far as the sender, as a repair's new topic does. A sequel starts where its forerunners end.
      */
     private Probe.Tail tailOfEmpty(Probe own, TopicPartition partition, Position trimmed) {
-        List<TopicPartition> listed = TopicName.of(partition.topic()).isSequel() && own.startOffset(partition) == 0
-                ? brokers.listing().now().series(stream)
-                : List.of();
-        int forerunners = listed.indexOf(partition);
+        List<TopicPartition> forerunners = forerunnersOf(own, partition);
         try (var other = new Probe(brokers)) {
-            if (forerunners <= 0) {
+            if (forerunners.isEmpty()) {
                 return Probe.Tail.at(new TopicSeries(own, List.of(partition)).startsLate() ? trimmed : Position.START);
             }
-            TopicSeries before = TopicSeries.of(other, listed.subList(0, forerunners));
-            return before.last().orElseGet(() -> Probe.Tail.at(before.startsLate() ? trimmed : Position.START));
+            TopicSeries before = TopicSeries.of(other, forerunners);
+            // What a transaction hid when the stream moved may have come to light since.
+            return before.lastBefore(TopicName.of(partition.topic()).firstId())
+                    .orElseGet(() -> Probe.Tail.at(before.startsLate() ? trimmed : Position.START));
         }
     }
 
     /** The closing record comes first, so no later fence can add a message that the sequel has too. */
-    private void close(Publication session, Appender appender, TopicName sequel) {
+    private void close(Publication session, Appender appender, TopicName sequel, String cause) {
         if (!session.ownsNames()) {
-            throw new KestrelException(stream + " needs a new topic since its sender was restored or forced."
-                    + " An earlier release would not find that, so it waits until its group is upgraded");
+            throw new KestrelException(stream + " needs a new topic since " + cause
+                    + ". An earlier release would not find that, so it waits until its group is upgraded");
         }
         appender.closeTopic(sequel);
         moveTo(sequel);

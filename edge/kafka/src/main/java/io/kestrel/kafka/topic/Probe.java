@@ -36,11 +36,11 @@ public final class Probe implements AutoCloseable {
     private static final int FIRST_WINDOW = 4;
     private static final int GUESSES_A_HALVING = 3;
 
-    /** A topic's last message, who published it, whether IDs were skipped just before it, and where it lies. */
-    public record Tail(Position position, Optional<Epoch> epoch, boolean afterGap, long offset) {
+    /** A topic's last message, who published it, whether IDs were skipped just before it, where it lies, and whether its batch was meant to. */
+    public record Tail(Position position, Optional<Epoch> epoch, boolean afterGap, long offset, boolean placed) {
         /** In place of a message. */
         public static Tail at(Position position) {
-            return new Tail(position, Optional.empty(), false, -1);
+            return new Tail(position, Optional.empty(), false, -1, false);
         }
     }
 
@@ -184,7 +184,8 @@ public final class Probe implements AutoCloseable {
                         own.entry.last(),
                         BatchHeaders.epochOf(own.record, brokers.settings().cluster()),
                         BatchHeaders.isSkip(own.record),
-                        own.entry.offset()));
+                        own.entry.offset(),
+                        BatchHeaders.originOf(own.record) == BatchHeaders.Origin.PLACED));
     }
 
     /**

@@ -8,7 +8,7 @@ import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * The topics that hold a stream end to end, oldest first. There are several after a restore or a forced admission, until something
+ * The topics that hold a stream end to end, oldest first. There are several after a move to a sequel, until something
  * has been deleted from the newest.
  */
 public record TopicSeries(Probe probe, List<TopicPartition> topics) {
@@ -39,7 +39,7 @@ public record TopicSeries(Probe probe, List<TopicPartition> topics) {
                 .orElse(Position.START);
     }
 
-    /** The last message, once every transaction has ended. */
+    /** The last message, once every transaction in the newest topic has ended. */
     public Optional<Probe.Tail> last() {
         return last(this::endOf);
     }
@@ -47,6 +47,11 @@ public record TopicSeries(Probe probe, List<TopicPartition> topics) {
     /** The last message before any open transaction. An emptied topic is not mistaken for a new one. */
     public Probe.Tail stableTail() {
         return last(probe::stableOffset).orElseGet(() -> probe.tail(oldest(), probe.stableOffset(oldest())));
+    }
+
+    /** The last message with a lower ID, before any open transaction. */
+    public Optional<Probe.Tail> lastBefore(long id) {
+        return last(topic -> probe.offsetOf(topic, id));
     }
 
     /** The first message with a later ID. */
@@ -75,7 +80,8 @@ public record TopicSeries(Probe probe, List<TopicPartition> topics) {
         return last;
     }
 
+    /** A forerunner may be blocked for good. */
     private long endOf(TopicPartition topic) {
-        return probe.end(topic).offset();
+        return topic.equals(topics.get(topics.size() - 1)) ? probe.end(topic).offset() : probe.stableOffset(topic);
     }
 }

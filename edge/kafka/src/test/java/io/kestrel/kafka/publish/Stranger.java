@@ -71,7 +71,7 @@ public final class Stranger {
                     fence.log(),
                     producer,
                     headers,
-                    fence.seal(producer).offset(),
+                    fence.seal(producer).end().offset(),
                     (held, offset, bytes) -> {});
             appender.add(block);
             while (!appender.isIdle()) {
@@ -80,12 +80,26 @@ public final class Stranger {
         }
     }
 
+    /** Writes what a publisher meant for another offset. */
+    public static void writeDelayed(String bootstrap, String topic, Block block, long generation) {
+        write(
+                bootstrap,
+                topic,
+                block,
+                List.of(BatchHeaders.at(Long.MAX_VALUE), BatchHeaders.of(new Epoch("", generation, 1))));
+    }
+
     public static void write(String bootstrap, String topic, Block block) {
+        write(bootstrap, topic, block, List.of());
+    }
+
+    private static void write(String bootstrap, String topic, Block block, List<Header> headers) {
         var entries = new TopicRecord.Encoder();
         entries.add(block);
         try (var producer = open(bootstrap)) {
             while (entries.hasNext()) {
-                Brokers.await(producer.send(new ProducerRecord<>(topic, Utils.toArray(entries.next()))));
+                Brokers.await(producer.send(
+                        new ProducerRecord<byte[], byte[]>(topic, 0, null, Utils.toArray(entries.next()), headers)));
             }
         }
     }
