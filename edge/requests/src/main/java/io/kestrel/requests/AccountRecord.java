@@ -50,7 +50,7 @@ public record AccountRecord(RequestRecord record, int account) {
         Column time = table == PartTable.REQUESTS ? RequestTable.TIME : Results.TIME;
         Chain chain = record.whole(
                 Point.START,
-                table,
+ account,                table,
                 firstMs,
                 toMs,
                 fromMs.isEmpty() ? RequestRecord.Start.ANYWHERE : RequestRecord.Start.FOUNDING);
@@ -94,7 +94,7 @@ public record AccountRecord(RequestRecord record, int account) {
         Cursor next = from;
         int scans = 0;
         Chain chain =
-                record.whole(from.after, PartTable.RESULTS, from.fromMs, Long.MAX_VALUE, RequestRecord.Start.FOUNDING);
+                record.whole(from.after, account, PartTable.RESULTS, from.fromMs, Long.MAX_VALUE, RequestRecord.Start.FOUNDING);
         for (Stretch stretch : chain.stretches) {
             int skip = stretch.start().equals(from.after) ? from.rows : 0;
             for (boolean more = stretch.mayHaveRows(from.fromMs, Long.MAX_VALUE); more; ) {

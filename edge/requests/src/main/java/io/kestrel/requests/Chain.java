@@ -23,12 +23,11 @@ final class Chain {
     /**
      * What is missing before a stretch.
      *
+     * @param last the place of the stretch that it follows, or -1
      * @param next the stretch's place. It is one past the last if the record stops short of its end
-     * @param firstMs no request that is missing is earlier
-     * @param firstResultMs the same for results, which have matching's time and may come late
-     * @param lastMs no row that is missing is later
+     * @param firstMs with {@code lastMs}, the times that it certainly concerns. {@link HoleTimes} knows of others
      */
-    record Hole(RecordGap gap, int next, long firstMs, long firstResultMs, long lastMs) {
+    record Hole(RecordGap gap, int last, int next, long firstMs, long lastMs) {
         NotRecordedException refusal() {
             return new NotRecordedException(gap.text());
         }
@@ -117,6 +116,11 @@ final class Chain {
                                 .anyMatch(other -> summary(one).forksFrom(summary(other))));
     }
 
+    /** Whether no receipt or result of a matching group through a time can follow the stretch. */
+    boolean passes(Stretch stretch, int matchingGroup, long timeMs) {
+        return stretch.lastMs() > timeMs && summary(stretch.last()).reachedMs(matchingGroup) > timeMs;
+    }
+
     /** No row before a stretch is later. */
     long latestBefore(int at) {
         for (Stretch stretch : stretches.subList(at, stretches.size())) {
@@ -164,9 +168,9 @@ final class Chain {
                                 + " before "
                                 + (lastMs == Long.MAX_VALUE ? "ID " + (to.id() + 1) : Instant.ofEpochMilli(lastMs + 1))
                                 + record.unlessSilent()),
+                last,
                 next,
                 before.map(summary -> summary.part().lastMs()).orElse(0L),
-                before.map(Summary::settledMs).orElse(0L),
                 lastMs);
     }
 
@@ -219,8 +223,8 @@ final class Chain {
                         next.part().start(),
                         "the record of requests lacks what the survivor of a forced admission had, from some time between "
                                 + Instant.ofEpochMilli(firstMs) + " and " + Instant.ofEpochMilli(cut.timeMs() + 1)),
+                last,
                 at,
-                firstMs,
                 firstMs,
                 cut.timeMs()));
     }

@@ -1,5 +1,6 @@
 package io.kestrel.requests;
 
+import java.util.function.LongPredicate;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OrderEvent;
@@ -17,6 +18,9 @@ import java.util.function.IntPredicate;
 
 /** One instrument's book after all that matching did up to a time. Each order-management group adds the orders of its own accounts. */
 public final class PastBook {
+    /** So many parts with no sign of matching's time are looked through, on either side of a census. */
+    private static final int QUIET_PARTS = 24;
+
     private record Name(long account, long request) {}
 
     private static final class Order {
@@ -62,7 +66,7 @@ public final class PastBook {
     /** {@code keptResults} says whether that restore is proved to go on from a state that had every result through the time. */
     public void add(RequestRecord record, Runnable drain, IntPredicate lostNothing, IntPredicate keptResults) {
         Chain chain = record.chain(Point.START, 0);
-        Optional<Point> census = censusIn(chain);
+        Optional<Point> census = censusIn(record, chain);
         if (census.isEmpty()) {
             requireNoOrders(chain);
             return;
@@ -75,9 +79,7 @@ public final class PastBook {
             end = endOfNeeded(chain, start);
         }
         List<Stretch> all = chain.stretches;
-        int first = (int) all.stream()
-                .takeWhile(stretch -> !start.isBefore(stretch.end()))
-                .count();
+        int first = placeOf(start, chain);
         if (first == all.size() || start.isBefore(all.get(first).start())) {
             throw new NotRecordedException("the record of requests lacks the census that the book at "
                     + Instant.ofEpochMilli(timeMs) + " is rebuilt from" + record.unlessSilent());
@@ -131,10 +133,7 @@ public final class PastBook {
     }
 
     private boolean passes(Chain chain, Stretch stretch) {
-        return stretch.lastMs() > timeMs
-                && chain.summary(stretch.last()).reached().stream()
-                        .anyMatch(reached ->
-                                reached.matchingGroup() == instrument.matchingGroup() && reached.timeMs() > timeMs);
+        return chain.passes(stretch, instrument.matchingGroup(), timeMs);
     }
 
     /** From the start of one stretch through that of another, and around the time itself. */
@@ -206,7 +205,7 @@ public final class PastBook {
     }
 
     /** Where the last census begins that holds at the time, in the life that the group was then in. */
-    private Optional<Point> censusIn(Chain chain) {
+    private Optional<Point> censusIn(RequestRecord record, Chain chain) {
         List<Part> all = chain.stretches.stream()
                 .flatMap(stretch -> stretch.parts().stream())
                 .toList();
@@ -216,13 +215,56 @@ public final class PastBook {
             if (summary != null && summary.startMs() <= timeMs) {
                 life = summary.part().isDated() ? summary.part().life() : life;
                 for (Recorded.Counted census : summary.censuses()) {
-                    if (census.matchingGroup() == instrument.matchingGroup() && census.timeMs() <= timeMs) {
-                        return Optional.of(new Point(summary.part().life(), census.afterId()));
+                    var start = new Point(summary.part().life(), census.afterId());
+                    if (census.matchingGroup() == instrument.matchingGroup() && census.timeMs() <= timeMs && !followsLaterRows(record, chain, start)) {
+                        return Optional.of(start);
                     }
                 }
             }
         }
         return Optional.empty();
+    }
+
+    /** If matching's clock is ahead, a census has the effects of rows that are dated after it. */
+    private boolean followsLaterRows(RequestRecord record, Chain chain, Point census) {
+        int first = placeOf(census, chain);
+        // A row that is later than what follows it has the time of a clock that has since been set back.
+        long nextMs = chain.stretches.stream()
+                .skip(first)
+                .limit(QUIET_PARTS)
+                .mapToLong(stretch -> chain.summary(stretch.last()).reachedMs(instrument.matchingGroup()))
+                .filter(reachedMs -> reachedMs > 0)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        for (int at = first - 1, quiet = 0; at >= 0 && quiet < QUIET_PARTS && nextMs > timeMs; at--) {
+            Stretch stretch = chain.stretches.get(at);
+            if (hasRowOfMatching(record, stretch, rowMs -> timeMs < rowMs && rowMs <= nextMs)) {
+                return true;
+            } else if (stretch.lastMs() <= timeMs) {
+                if (chain.summary(stretch.last()).reachedMs(instrument.matchingGroup()) > 0) {
+                    return false;
+                }
+                quiet++;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasRowOfMatching(RequestRecord record, Stretch stretch, LongPredicate time) {
+        var filter = new Question.Filter(0, instrument.id());
+        boolean[] found = {false};
+        record.scan(stretch, PartTable.REQUESTS, filter, row -> found[0] |= RequestTable.SEQUENCE.isIn(row) && time.test(matchedMs(row)));
+        record.scan(stretch, PartTable.RESULTS, filter, row -> found[0] |= !Results.isCensus(row) && time.test(Results.TIME.of(row)));
+        return found[0];
+    }
+
+    private static long matchedMs(long[] request) {
+        return RequestTable.TIME.of(request) + RequestTable.MATCHED_AFTER_MS.of(request);
+    }
+
+    /** That of the first stretch which ends after a point. */
+    private static int placeOf(Point point, Chain chain) {
+        return (int) chain.stretches.stream().takeWhile(stretch -> !point.isBefore(stretch.end())).count();
     }
 
     /** A group that was founded after the time had none. */
@@ -252,7 +294,7 @@ public final class PastBook {
 
     private void onRequest(long[] row) {
         boolean arrived = RequestTable.SEQUENCE.isIn(row)
-                && RequestTable.TIME.of(row) + RequestTable.MATCHED_AFTER_MS.of(row) <= timeMs;
+                && matchedMs(row) <= timeMs;
         if (RequestTable.SIDE.isIn(row) && (arrived || RequestTable.OUTCOME.of(row) == RequestTable.PENDING)) {
             Order order = new Order();
             order.buy = RequestTable.SIDE.of(row) == RequestTable.BUY;

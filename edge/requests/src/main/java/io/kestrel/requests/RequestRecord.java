@@ -91,11 +91,11 @@ public final class RequestRecord {
     }
 
     /**
-     * The record after a point, proved to have every row of a table between two times.
+     * The record after a point, proved to have every row of an account in a table between two times.
      *
      * @throws NotRecordedException if it may lack one
      */
-    Chain whole(Point after, PartTable table, long fromMs, long toMs, Start start) {
+    Chain whole(Point after, int account, PartTable table, long fromMs, long toMs, Start start) {
         for (long listedFromMs = fromMs; ; listedFromMs = 0) {
             Chain chain = chain(after, listedFromMs);
             if (listedFromMs != 0
@@ -104,9 +104,8 @@ public final class RequestRecord {
                 continue;
             }
             Optional<Chain.Hole> hole = chain.holes().stream()
-                    .filter(one -> one.lastMs() >= fromMs
-                            && (table == PartTable.REQUESTS ? one.firstMs() : one.firstResultMs()) <= toMs)
                     .filter(one -> !(start == Start.ANYWHERE && hasHeardAll() && isBeforeAll(one, chain)))
+.filter(one -> new HoleTimes(this, chain, one, account).mayHave(table, fromMs, toMs))
                     .findFirst();
             if (hole.isEmpty()) {
                 if (start == Start.FOUNDING && after.equals(Point.START) && isStart(chain) && startMs(chain) > fromMs) {

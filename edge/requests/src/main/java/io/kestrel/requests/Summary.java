@@ -70,9 +70,9 @@ record Summary(
                 .reduce(part.afterId(), Math::max);
     }
 
-    /** No result in a later part is earlier, of the matching groups that it has heard from. */
-    long settledMs() {
-        return reached.stream().mapToLong(Reached::timeMs).reduce(part.lastMs(), Math::min);
+    /** Zero unless it has both a receipt and a result of that group. */
+    long reachedMs(int matchingGroup) {
+        return reached.stream().filter(one -> one.matchingGroup == matchingGroup).mapToLong(Reached::timeMs).findFirst().orElse(0);
     }
 
     /** The time of the last {@link Recorded.Led} through an ID, or {@link #UNKNOWN} if the part does not show it. */

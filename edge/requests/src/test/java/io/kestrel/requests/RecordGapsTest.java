@@ -1,5 +1,7 @@
 package io.kestrel.requests;
 
+import io.kestrel.testkit.KnownBug;
+import io.kestrel.protocol.Action;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -120,6 +122,69 @@ final class RecordGapsTest {
         List<long[]> rows = new ArrayList<>();
         account.read(PartTable.REQUESTS, OptionalLong.of(startMs + 7), Long.MAX_VALUE, rows::add);
         assertThat(rows).hasSize(5);
+    }
+
+    @Test
+    void aResultOfAFastClockHidesNoGapInTheRequests() throws IOException {
+        venue.skewMs = 1_000;
+        cancelOne();
+        long lostMs = venue.timeMs + 3;
+        var account = withoutWhatHappensIn(() -> venue.refuse(false, 5), () -> {});
+
+        assertThatThrownBy(() -> count(account, PartTable.REQUESTS, 0, lostMs)).isInstanceOf(NotRecordedException.class);
+        assertThat(count(account, PartTable.REQUESTS, 0, venue.sent.get(0).getValue())).isOne();
+    }
+
+    @Test
+    void aPartWithoutResultsDoesNotShowThatEarlierOnesHadCome() throws IOException {
+        cancelOne();
+        long settledMs = venue.timeMs;
+        cancelOne();
+        venue.held.add("results-1");
+        cancelOne();
+        long outageMs = venue.timeMs;
+        seal();
+        venue.refuse(false, 5);
+        venue.held.clear();
+        var account = withoutWhatHappensIn(venue::drain, () -> {});
+
+        assertThatThrownBy(() -> count(account, PartTable.RESULTS, 0, outageMs)).isInstanceOf(NotRecordedException.class);
+        assertThat(count(account, PartTable.RESULTS, 0, settledMs)).isOne();
+    }
+
+    @Test
+    void lostResultsOfAFastClockAreLaterThanTheirGap() throws IOException {
+        venue.skewMs = 1_000;
+        long fromMs = venue.timeMs + 500;
+        var account = withoutWhatHappensIn(this::cancelOne, () -> rest(1));
+
+        assertThatThrownBy(() -> count(account, PartTable.RESULTS, fromMs, Long.MAX_VALUE))
+                .isInstanceOf(NotRecordedException.class);
+        assertThat(count(account, PartTable.RESULTS, fromMs + 1_000, Long.MAX_VALUE)).isZero();
+    }
+
+    @Test
+    void soAreTheyIfNoReceiptBesideTheGapShowsThatClock() throws IOException {
+        venue.skewMs = 1_000;
+        long fromMs = venue.timeMs + 500;
+        var account = withoutWhatHappensIn(this::cancelOne, () -> {});
+
+        KnownBug.expectFailure("skew-2", "to raise a throwable", () -> assertThatThrownBy(() -> count(account, PartTable.RESULTS, fromMs, Long.MAX_VALUE))
+                .isInstanceOf(NotRecordedException.class));
+    }
+
+    @Test
+    void aCensusHoldsAfterMatchingsClockHasJumpedAheadAndReturned() {
+        venue = new TestVenue(1, 6);
+        venue.skewMs = DAY_MS;
+        rest(2);
+        venue.skewMs = 0;
+        venue.refuse(false, 20);
+        seal();
+        long quietMs = ++venue.timeMs;
+        cancelOne();
+
+        assertThat(bids(copy("a").catchUp(), quietMs, false)).isEqualTo(Map.of(50L, BigInteger.TWO));
     }
 
     @Test
@@ -321,6 +386,38 @@ final class RecordGapsTest {
         }
         Files.delete(day);
         return Files.createSymbolicLink(day, to);
+    }
+
+    /** The first account's record, after every copy has lost the part that has some events. */
+    private AccountRecord withoutWhatHappensIn(Runnable lost, Runnable later) throws IOException {
+        venue.refuse(false, 1);
+        seal();
+        int before = copy("before").catchUp().files(PartTable.REQUESTS).size();
+        lost.run();
+        venue.timeMs++;
+        seal();
+        later.run();
+        TestCopy copy = copy("a").catchUp();
+        stop(copy);
+        Files.delete(copy.files(PartTable.REQUESTS).get(before));
+        return new AccountRecord(copy("a").catchUp().record(), 1);
+    }
+
+    /** Without the rows of censuses and receipts. */
+    private static int count(AccountRecord account, PartTable table, long fromMs, long toMs) {
+        int[] rows = {0};
+        account.read(table, OptionalLong.of(fromMs), toMs, row -> rows[0] += table == PartTable.REQUESTS || Results.RESULT_ID.isIn(row) ? 1 : 0);
+        return rows[0];
+    }
+
+    private void cancelOne() {
+        rest(1);
+        Request cancel = new Request();
+        cancel.account = 1;
+        cancel.instrument = 1;
+        cancel.action = Action.CANCEL_ALL;
+        venue.send(cancel);
+        venue.drain();
     }
 
     private void rest(int orders) {

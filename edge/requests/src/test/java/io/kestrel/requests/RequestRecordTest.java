@@ -257,6 +257,17 @@ final class RequestRecordTest {
         assertBooksFrom(0, 23, venue, copiesOf(venue));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-300, -30, 30, 300})
+    void doesSoWhileMatchingsClockIsBehindOrAhead(long skewMs) {
+        var venue = new TestVenue(skewMs, 6);
+        venue.timeMs += 1_000;
+        venue.skewMs = skewMs;
+        venue.trade(1_000);
+        venue.drain();
+        assertBooksFrom(0, 11, venue, copiesOf(venue));
+    }
+
     @Test
     void aCensusFindsTheOrdersFromBeforeTheUpgradeWhileTradingGoesOn() {
         var venue = new TestVenue(6, 4);

@@ -64,6 +64,9 @@ final class TestVenue {
 
     long timeMs = 1_800_000_000_000L;
 
+    /** How far matching's clocks are ahead of that. */
+    long skewMs;
+
     private final SplittableRandom random;
     private final Map<String, Kept> streams = new HashMap<>();
     private final Map<String, Long> delivered = new HashMap<>();
@@ -318,7 +321,7 @@ final class TestVenue {
             }
         }
         books.put(
-                timeMs,
+                timeMs + skewMs,
                 INSTRUMENTS.stream()
                         .flatMap(one -> Stream.of(levels(one, true), levels(one, false)))
                         .toList());
@@ -331,7 +334,7 @@ final class TestVenue {
                 && block.count() > 0
                 && (name.startsWith("results")
                         ? receiver.onExcerpt(name, Excerpt.of(block, number, new Writer())) == null
-                        : receiver.onBlock(name, block, timeMs))) {
+                        : receiver.onBlock(name, block, name.startsWith("orders") ? timeMs + skewMs : timeMs))) {
             finish(receiver);
             delivered.put(name + ">" + number, block.last().id());
         }
