@@ -11,8 +11,15 @@ Receipts travel apart, so the book is still refused if one of that group's order
 
 **Wrong guesses.** The time of the new life's cut is the restore's, and not the backup's. And the first fix took the last result from the restore's opening, which counts those that were passed over too.
 
-**What is left.** A promotion, whose cut has results between the groups. And times in the part that was open at the backup, at most an hour, since rows have no IDs. Run `seal-requests` just before a backup to avoid that. Having `backup` do so was not tried: a cut can start a census while the venue is held.
+That left two cases.
 
-**Cost.** None where the command used to succeed.
+| Left | Now |
+| --- | --- |
+| Times in the part that was open at the backup, since rows have no IDs | `backup` cuts every group's part just before it holds the venue. A census that this starts goes on in slices, as at any hour's end |
+| A promotion, whose cut has results between the groups | It delivers those, and records what they cause, so the same proof holds. But the result must be the old site's: the promotion's own cancels can be dated after results that it lost |
 
-**Test.** `RecordedRequestsTest.aQuietGroupBarsNoBookFromBeforeTheBackupOfALossyRestore`, whose last assertion is expected to fail. `RecordGapsTest.norIsOneWhoseResultsWereKeptButNotItsReceipts` guards the receipts.
+A backup of an earlier release has no such cut, so the record cannot show what it kept of its last part. The command still exits with 3 for those times.
+
+**Cost.** Each attempt at a backup makes one more part in each group. The proof reads one part's results.
+
+**Tests.** `RecordedRequestsTest.aQuietGroupBarsNoBookFromBeforeTheBackupOfALossyRestore` and `norOneFromBeforeAResultThatAPromotionHasKept`, on real processes. `RecordGapsTest.norIsOneWhoseResultsWereKeptButNotItsReceipts` guards the receipts.

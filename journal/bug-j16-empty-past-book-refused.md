@@ -6,6 +6,9 @@ Listed as a cost by the model that fixed [the past book of a relisted symbol](bu
 
 **Cause.** The command suspected every renamed instrument, although order management has since come to record who took each symbol.
 
-**Fix.** It leaves out those whose symbol is known to have gone to another instrument. One that was renamed before rules 5 has no such record, and is still suspected.
+**Fix.** It leaves out those whose symbol is known to have gone to another instrument.
+
+One that was renamed before rules 5 has no such record. That was thought to leave the bug open for it, but from reading it does not: a suspect is named only if its own book had orders at the time,
+and it was retired before the record of requests began. Dropping the suspicion would be wrong, since a first group that is given back its lost listings does not learn who took their symbols.
 
 **Test.** `PastSymbolTest`, on real processes, failed without the fix.

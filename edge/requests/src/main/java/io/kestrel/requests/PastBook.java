@@ -129,7 +129,17 @@ public final class PastBook {
                 .orElse(Point.START);
         return chain.stretches.stream()
                 .anyMatch(stretch ->
-                        stretch.life() == kept.life() && !kept.isBefore(stretch.end()) && passes(chain, stretch));
+                        stretch.life() == kept.life() && !kept.isBefore(stretch.end()) && passes(chain, stretch) && hasOwnLaterResult(record, stretch));
+    }
+
+    /** A promotion ends a life with results of a generation of its own, which may be later than some that it lost. */
+    private boolean hasOwnLaterResult(RequestRecord record, Stretch stretch) {
+        boolean[] found = {false};
+        record.scan(stretch, PartTable.RESULTS, Question.Filter.ALL, row -> found[0] |= Results.RESULT_ID.isIn(row)
+                && Results.MATCHING_GROUP.of(row) == instrument.matchingGroup()
+                && Results.TIME.of(row) > timeMs
+                && Generations.of(Results.RESULT_ID.of(row)) <= Generations.of(stretch.end().id()));
+        return found[0];
     }
 
     private boolean passes(Chain chain, Stretch stretch) {
@@ -176,9 +186,7 @@ public final class PastBook {
         var refusal = new NotRecordedException(
                 "a restore or forced admission may have lost what came after " + Instant.ofEpochMilli(recordedMs)
                         + ", or was still to come from matching, before any ledger had recorded it");
-        // A promotion's groups stand at different results. It skips a generation, in which it delivers the rest.
-        if (generation == Generations.of(all.get(first).start().id()) + 1
-                && chain.summary(all.get(next).first()).goesOnFrom().life()
+        if (chain.summary(all.get(next).first()).goesOnFrom().life()
                         == all.get(first).life()
                 && keptResults.test(generation)) {
             return Optional.of(refusal);

@@ -207,7 +207,33 @@ class RecordedRequestsTest {
 
             assertThat(local.ok(before)).containsExactly("side,price,quantity", "buy,20,1", "buy,10,1");
             local.run(after).failedWith(3, "may have lost");
-            KnownBug.expectFailure("desk-5", "may have lost", () -> local.ok(justBefore));
+            assertThat(local.ok(justBefore)).isEqualTo(local.ok(before));
+        }
+    }
+
+    @Test
+    void norOneFromBeforeAResultThatAPromotionHasKept() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2 --standby")) {
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id first");
+            local.ok("deposit --account 2 --asset 0 --amount 1000 --id second");
+            String kept;
+            String lost;
+            try (Cluster cluster = local.open();
+                    var busy = new TestTrader(cluster, cluster.tradeKey(1));
+                    var quiet = new TestTrader(cluster, cluster.tradeKey(2))) {
+                assertThat(quiet.buy(1, 10, 1)).isEqualTo(Outcome.ACCEPTED);
+                kept = bookBeforeACancel(local, busy);
+                // Each is confirmed once the standby has it.
+                local.ok("withdraw --account 1 --asset 0 --amount 1 --id third");
+                local.ok("withdraw --account 2 --asset 0 --amount 1 --id fourth");
+                local.ok("stop keeper-standby");
+                lost = bookBeforeACancel(local, busy);
+            }
+            SitesTest.killTheServingSite(local);
+            local.ok(SitesTest.PROMOTE + "standby");
+
+            local.run(lost).failedWith(3, "may have lost");
+            assertThat(local.ok(kept)).containsExactly("side,price,quantity", "buy,20,1", "buy,10,1");
         }
     }
 

@@ -80,7 +80,7 @@ public record RecordedRequests(Cluster cluster, int omsGroup) {
     }
 
     /**
-     * Whether the restore that began a generation went on from beyond a book's time. A backup has all groups at the same result,
+     * Whether the restore that began a generation went on from beyond a book's time. A backup and a promotion have all groups at the same result,
      * so any group's record can show that.
      */
     public boolean keptResultsOf(PastBook book, int generation) {
@@ -93,6 +93,14 @@ public record RecordedRequests(Cluster cluster, int omsGroup) {
             return false;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Has the group end its part, if it keeps a record. */
+    public void cut(Duration timeout) {
+        var members = cluster.config().members("oms-" + omsGroup);
+        if (cluster.connections().oms(members).within(timeout).venue().rulesVersion() >= OmsCall.GetRequestRecord.RULES) {
+            cluster.connections().group(members).call(false, OmsCall.CODEC.encode(new OmsCall.SealRequests()), timeout);
         }
     }
 

@@ -247,9 +247,7 @@ public final class RequestCommands {
             for (int group = 1; group <= cluster.config().groups("oms"); group++) {
                 var recorded = new RecordedRequests(cluster, group);
                 recorded.end(PATIENCE);
-                cluster.connections()
-                        .group(cluster.config().members("oms-" + group))
-                        .call(false, OmsCall.CODEC.encode(new OmsCall.SealRequests()), PATIENCE);
+                recorded.cut(PATIENCE);
                 Recorded.Point end = recorded.end(PATIENCE);
                 for (NodeConfig ledger : recorded.ledgers()) {
                     new RequestRecord(List.of(recorded.running(ledger))).awaitSealed(end, PATIENCE);

@@ -1,5 +1,6 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.operations.RecordedRequests;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -126,6 +127,8 @@ public final class BackupTaker {
     private Manifest copy(int holdMillis) throws IOException {
         Cut cut = new Cut(wiring, leaders);
         cut.awaitSnapshots(Map.of());
+        // After a lossy restore, only whole parts show which rows the backup had.
+        wiring.ofKind("oms").forEach(group -> new RecordedRequests(cluster, Streams.source(group)).cut(CALL));
         long startNs = System.nanoTime();
         Map<String, Long> indexes = cut.take(holdMillis);
         long timeMs = System.currentTimeMillis();
