@@ -46,7 +46,8 @@ Three more models tested that, and found:
 
 The bus remembers 1,024 retirements, and the copy 32. Beyond those a retired consumer can return; it holds the trim, and `status` names it.
 
-**Open.** With a margin over 20 s a commit still fails while `oms-1` has no leader. The last assertion of `aConsumerOpensWhile...` is expected to fail.
+With a margin over 20 s, `commit` then still failed, although the manual said that it takes the margin. Confirming it sooner would confirm what may be lost.
+So `StreamConsumer` repeats the call on that one error, until it is confirmed or the consumer is closed. It can now block for as long as the margin.
 
 **Tests.** In `RecoveredReadersTest`: the two that begin `aBusThatHasLostItsTail`, `aBusWhoseSurvivorMissedARegistrationRecallsIt`,
 `aLostTailTakesNeither...`, `aMemberThatKeptItsDisk...`, `aRetirementThat...`, `aConsumerOpensWhile...`,

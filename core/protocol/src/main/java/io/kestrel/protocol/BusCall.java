@@ -140,6 +140,11 @@ public sealed interface BusCall {
             @Since(5) Position opened) {
         public static final Codec<Cursors> CODEC = Codec.of(Cursors.class);
 
+        /** The error for a call that should be repeated. Clients go by its text. */
+        public static final String UNCONFIRMED =
+                "the bus has done this, but cannot confirm it until oms-1 has a copy or trim_margin_ms has passed;"
+                        + " oms-1 does not answer. It is safe to repeat";
+
         public Cursors(
                 String error,
                 Position trimmed,

@@ -26,6 +26,8 @@ public final class StreamConsumer implements AutoCloseable {
     /** The last position whose checksum is known. */
     private volatile Position read;
 
+    private volatile boolean closed;
+
     private StreamConsumer(Bus bus, String stream, String name, long registration, Chain from, Position read) {
         this.bus = bus;
         this.stream = stream;
@@ -76,6 +78,7 @@ public final class StreamConsumer implements AutoCloseable {
     /**
      * Lets the stream be trimmed through {@code id}. Call it only once those messages' effects are durable. It fails if the name has
      * been retired since this consumer was opened, or if the bus has lost messages of a publish key that this consumer has read.
+     * While {@code oms-1} has no leader, it waits for up to {@code trim_margin_ms}, unless this consumer is closed.
      */
     public void commit(long id) {
         Position proof = read;
@@ -84,12 +87,22 @@ public final class StreamConsumer implements AutoCloseable {
             throw new IllegalArgumentException(
                     name + " cannot commit ID " + id + " of " + stream + ": it has read only to " + deliveredId);
         }
-        bus.call(new BusCall.Commit(stream, name, id, registration, proof), TIMEOUT);
+        while (true) {
+            try {
+                bus.call(new BusCall.Commit(stream, name, id, registration, proof), TIMEOUT);
+                return;
+            } catch (KestrelException e) {
+                if (closed || !BusCall.Cursors.UNCONFIRMED.equals(e.getMessage())) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /** Stops reading. The name stays registered. */
     @Override
     public void close() {
+        closed = true;
         reader.close();
     }
 

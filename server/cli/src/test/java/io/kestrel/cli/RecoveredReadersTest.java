@@ -1,7 +1,6 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.KestrelException;
@@ -22,12 +21,13 @@ import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -250,12 +250,13 @@ class RecoveredReadersTest {
             try (var consumer = StreamConsumer.open(reader.bus(), CHANGES, "risk")) {
                 List<Message> messages = consumer.poll(TestCluster.PATIENCE);
                 assertThat(messages).isNotEmpty();
-                KnownBug.expectFailure(
-                        "R15",
-                        "oms-1",
-                        () -> assertThatCode(
-                                        () -> consumer.commit(messages.get(0).id()))
-                                .doesNotThrowAnyException());
+                var commit = CompletableFuture.runAsync(
+                        () -> consumer.commit(messages.get(0).id()));
+
+                // The bus gives up on a call after 20 s.
+                assertThat(commit).failsWithin(Duration.ofSeconds(22)).withThrowableOfType(TimeoutException.class);
+                local.ok("start " + OMS);
+                assertThat(commit).succeedsWithin(TestCluster.PATIENCE);
             }
         }
     }

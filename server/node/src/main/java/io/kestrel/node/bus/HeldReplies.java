@@ -15,9 +15,7 @@ final class HeldReplies {
     /** Less than a consumer waits, so that it learns the cause. */
     static final long LONGEST_NS = 20_000_000_000L;
 
-    private static final BusCall.Cursors UNCONFIRMED = BusCall.Cursors.failed(
-            "the bus has done this, but cannot confirm it until oms-1 has a copy or trim_margin_ms has passed;"
-                    + " oms-1 does not answer. It is safe to repeat");
+    private static final BusCall.Cursors UNCONFIRMED = BusCall.Cursors.failed(BusCall.Cursors.UNCONFIRMED);
 
     private record Held(
             long number,
