@@ -15,4 +15,12 @@ The same model showed worse: if the name had been registered again, its new hold
 **What is left** is a copy that is outdated already: a cluster that was stopped halfway from 0.3.0 to 0.4.0, after such a retirement, and is then rebooted into a later release. The name holds the trim until it is retired again. Under the older rules, a bus that has retired a name and one that has lost its registration have the same state.
 Ignoring such a copy would close this, but a lost tail would then forget a consumer and trim what it has not read, which is worse.
 
+**No fix is possible** that loses nothing. Both states were written by released versions, and these ways to tell them apart fail on paper:
+
+| Way | Why not |
+| --- | --- |
+| Note retirements while the bus's log is replayed | A snapshot has replaced the entry, and keeps no trace of it |
+| Compare how far the log and the copy had come | The copy names no place in the log |
+| Drop a name whose stream has been trimmed since | The copy has no cursor under those rules, and a bus of 0.3.0 that lost the name trimmed too |
+
 **Tests.** `ConsumerListTest`, whose last case is expected to fail.
