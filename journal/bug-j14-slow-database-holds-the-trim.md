@@ -1,12 +1,19 @@
-# J14: a very slow database holds the trim
+# J14: a very slow database held the trim
 
-**Open, but narrower than it was listed** by the model that fixed [L19](bug-l19-slow-commits-never-count.md).
+Listed as a limit by the model that fixed [L19](bug-l19-slow-commits-never-count.md).
 
-**What does not show.** A PostgreSQL that needs 2.5 s for a query in every transaction does count as a copy. A sighting is dated just before its commit, and so after its reads.
-`PostgresTest.soIsOneThatTakesOverTwoSecondsToReadARow` passes with no change.
+**How it showed.** If even the commit of a read took over 2 s, as on a very slow link, the bus kept all its messages. A server that is only slow to run a query was never affected, since a sighting is dated after its reads.
 
-**What does.** If even the commit of a read takes over 2 s, as on a very slow link, every sighting is too old when it arrives. Nothing is lost, but the bus keeps its messages.
+**Cause.** Copies were taken to exist together only if each had been seen in the last 2 s. No sighting can be newer than a round trip.
 
-**No fix was tried.** The 2 s must stay well inside the bus's trim margin.
+**Fix.** A second proof, which needs no fresh sighting (`LateCopies`). Storages that each held an ID both before some moment and after it have held it together.
+A ledger passes on a sighting that came late for up to 30 s, in a list that 0.5.0 ignores, and the moment lies that far back. The rule for quick servers is unchanged.
 
-**Test.** `PostingTest`, expected to fail. It gives the ledger such a sighting, and has no slow link.
+| Option that lost | Why |
+| --- | --- |
+| Count the 2 s from the answer | Two slow servers might never count at once, and a restarted one could count under both its names |
+| Let the 2 s grow with the round trip | A ledger that was paused would vouch for a database that has been emptied since, and for IDs that no other had then |
+
+**Cost.** With such a server the trim runs about a minute behind. If it loses its rows, it may have to take them from another ledger and not from the bus.
+
+**Tests.** `PostgresTest.soIsOneWhoseEveryAnswerTakesOverTwoSeconds` has a real server behind a slow link. `PostingTest` checks the proof's limits.

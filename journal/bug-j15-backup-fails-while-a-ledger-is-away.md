@@ -1,11 +1,20 @@
-# J15: after a lossy restore, `backup` fails whenever a ledger is away
+# J15: after a lossy restore, `backup` failed whenever a ledger was away
 
-**Open.** Listed as a cost by the model that fixed [L30](bug-l30-backup-ignores-a-silent-ledger.md).
+Listed as a cost by the model that fixed [L30](bug-l30-backup-ignores-a-silent-ledger.md).
 
-**How it shows.** `backup` exits 1 with "may lack rows", even after an earlier backup has heard every ledger about the gap. Its folder can be restored.
+**How it showed.** `backup` exited with 1 and "may lack rows", even long after every ledger had shown that it had the same gap.
 
-**Cause.** Nothing records that all ledgers have been asked for a gap's rows.
+**Cause.** Nothing remembered that all ledgers had been asked for a gap's rows.
 
-**No fix was tried.** Ledgers would have to store that with the gap, and forget it if one came back with an older disk.
+**Fix.** Each ledger compares its gaps with the others while all answer (`CommonGaps`), and tells a reader which are common to all. For those, `backup` needs no other ledger.
 
-**Test.** The third backup of `SilentLedgerTest`, expected to fail.
+| Option that lost | Why |
+| --- | --- |
+| Store it with the gap | A ledger can come back with more rows, from an old disk or `restore --record-only`. One that was down meanwhile would not know. So it is kept in memory, and dropped whenever a ledger appears |
+| Have a backup tell the ledgers | The first backup after a restore would still need them all |
+
+If the remaining ledgers have restarted since the other went away, nobody knows what it has, and the command fails as the manual says.
+
+**Cost.** A ledger with a gap reads its list of gaps every 2 s. Rows that a stopped ledger is given from an older backup are in new backups only once it can be read.
+
+**Test.** The third backup of `SilentLedgerTest`, on real processes.

@@ -14,6 +14,6 @@ and covers a slow SQLite file too. The connection is opened only when it is firs
 | Read the cursor again after a slow commit | The same |
 | Let the 2 s grow with the commit's time | They must stay well inside the bus's trim margin |
 
-**Limit.** A database that needs over 2 s to read one row still does not count.
+That left a database that needs over 2 s for any answer: [J14](bug-j14-slow-database-holds-the-trim.md).
 
 **Test.** `PostgresTest.aServerWhoseCommitsAreAllSlowIsStillACopy`, with a deferred trigger that sleeps, was seen to fail before.

@@ -52,6 +52,7 @@ public final class Ledger {
     private final Database database;
     private final RetiredFiles leftovers;
     private final OtherLedgers peers;
+    private final CommonGaps commonGaps;
     private final LedgerPort port;
     private final Tables mending;
     private final Bookkeeping bookkeeping;
@@ -93,6 +94,7 @@ public final class Ledger {
         database = Database.of(config.node(name));
         leftovers = new RetiredFiles(config.node(name), config.id(), database.archive());
         peers = new OtherLedgers(platform, connections::node, leftovers);
+        commonGaps = new CommonGaps(peers);
         this.connections = connections;
         mending = tables();
         bookkeeping = new Bookkeeping(config.node(name), tables(), peers.source());
@@ -210,6 +212,10 @@ public final class Ledger {
         return new Tables(database, config.id());
     }
 
+    CommonGaps commonGaps() {
+        return commonGaps;
+    }
+
     RetiredFiles leftovers() {
         return leftovers;
     }
@@ -230,6 +236,9 @@ public final class Ledger {
                         .toList(),
                 recordings.values().stream()
                         .map(one -> new PostedExtents.RequestsHeld(one.omsGroup, one.durable()))
+                        .toList(),
+                postings.values().stream()
+                        .flatMap(posting -> posting.lateCopy().stream())
                         .toList());
     }
 
@@ -301,8 +310,17 @@ public final class Ledger {
 
     private void keepMending(Worker worker) {
         List<Posting> all = List.copyOf(postings.values());
+        boolean allAnswer = peers.allAnswer();
         worker.call(
                 () -> {
+                    if (allAnswer) {
+                        commonGaps.compare(
+                                mending,
+                                all.stream()
+                                        .filter(posting -> posting.mender.hasMetGap())
+                                        .map(posting -> posting.stream)
+                                        .toList());
+                    }
                     if (all.stream().filter(posting -> posting.mender.step()).count() == 0) {
                         LockSupport.parkNanos(MEND_NS);
                     }
@@ -347,8 +365,10 @@ public final class Ledger {
         List<NodeConfig> ledgers = Ledgers.posting(config, posting.stream);
         long beforeNs = platform.nanoTime();
         long readSinceNs = beforeNs - peers.greatestAgeNs(ledgers, beforeNs) - Posting.FRESH_NS;
-        List<PostedExtents.Copy> copies = ledgers.stream()
+        List<PostedExtents> said = ledgers.stream()
                 .map(ledger -> ledger.name().equals(name) ? holdings() : peers.holdingsOf(ledger.name()))
+                .toList();
+        List<PostedExtents.Copy> copies = said.stream()
                 .flatMap(holdings -> holdings.copies().stream())
                 .filter(copy -> copy.stream().equals(posting.stream))
                 .toList();
@@ -363,7 +383,10 @@ public final class Ledger {
                         ledgers.stream().anyMatch(ledger -> ledger.name().equals(copy.storage()))
                                 || serverNames.counts(copy.storage(), readSinceNs, platform.nanoTime()))
                 .toList();
-        long safeId = Math.min(TrimRelease.safeId(counted, needed), releaseLimit.applyAsLong(posting.stream));
+        long heldId = Math.max(
+                TrimRelease.safeId(counted, needed),
+                TrimRelease.safeId(posting.late.heldTogether(said, readSinceNs, platform.nanoTime()), needed));
+        long safeId = Math.min(heldId, releaseLimit.applyAsLong(posting.stream));
         worker.call(
                 () -> {
                     String trouble = posting.release.step(System.nanoTime(), ownId, safeId);

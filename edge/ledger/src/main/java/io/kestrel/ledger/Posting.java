@@ -20,11 +20,13 @@ public final class Posting {
     final String stream;
     final Mender mender;
     final TrimRelease release;
+    final LateCopies late;
 
     private final Platform platform;
     private Poster.Progress progress = Poster.Progress.NONE;
     private long progressNs;
     private Optional<Sighting> latest = Optional.empty();
+    private boolean cameLate;
 
     /** How far the other ledgers were when this one started or went back. It is not ready before it is there. */
     private OptionalLong owed = OptionalLong.empty();
@@ -38,6 +40,7 @@ public final class Posting {
         this.stream = stream;
         this.mender = mender;
         this.release = release;
+        late = new LateCopies(stream);
     }
 
     Position cursor() {
@@ -50,6 +53,13 @@ public final class Posting {
                         stream, seen.server().isEmpty() ? ledger : seen.server(), seen.lastId()));
     }
 
+    /** That of a server whose answers take so long that {@link #copy} seldom or never has one. */
+    Optional<PostedExtents.Copy> lateCopy() {
+        return latest.filter(seen ->
+                        cameLate && progress.held() && platform.nanoTime() - seen.seenNs() < LateCopies.OLDEST_NS)
+                .map(seen -> new PostedExtents.Copy(stream, seen.server(), seen.lastId()));
+    }
+
     /** Whether its copy will soon stop counting, only because a step is slow. */
     boolean needsLook() {
         return progress.held() && platform.nanoTime() - latest.orElseThrow().seenNs() > FRESH_NS / 2;
@@ -58,6 +68,7 @@ public final class Posting {
     void onSighting(Sighting seen) {
         if (latest.isEmpty() || seen.seenNs() - latest.get().seenNs() > 0) {
             latest = Optional.of(seen);
+            cameLate = !seen.server().isEmpty() && platform.nanoTime() - seen.seenNs() > FRESH_NS / 2;
         }
     }
 

@@ -12,7 +12,6 @@ import io.kestrel.platform.Address;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
-import io.kestrel.testkit.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,9 +30,34 @@ class PostingTest {
     void aServerWhoseEveryAnswerTakesOverTwoSecondsIsStillACopy() throws Exception {
         assertThat(copyAfterARoundTripOf(Duration.ZERO)).isPresent();
 
-        Optional<PostedExtents.Copy> slow = copyAfterARoundTripOf(Duration.ofMillis(2_500));
+        assertThat(copyAfterARoundTripOf(Duration.ofMillis(2_500))).isPresent();
+        assertThat(copyAfterARoundTripOf(Duration.ofNanos(LateCopies.OLDEST_NS)))
+                .isEmpty();
+    }
 
-        KnownBug.expectFailure("J14", "was empty", () -> assertThat(slow).isPresent());
+    @Test
+    void aLateCopyCountsOnlyForWhatItHeldTogetherWithTheOthers() {
+        assertThat(safeIdAfter(LateCopies.OLDEST_NS, "server", 50)).isEqualTo(31);
+        assertThat(safeIdAfter(LateCopies.OLDEST_NS - 1, "server", 50))
+                .as("too soon")
+                .isZero();
+        assertThat(safeIdAfter(LateCopies.OLDEST_NS, "server", 7))
+                .as("gone back")
+                .isEqualTo(7);
+        assertThat(safeIdAfter(LateCopies.OLDEST_NS, "restarted", 50)).isZero();
+    }
+
+    private static long safeIdAfter(long laterNs, String server, long lastId) {
+        var late = new LateCopies(STREAM);
+        assertThat(late.heldTogether(besideAFile("server", 31), 0, 0)).isEmpty();
+        return TrimRelease.safeId(late.heldTogether(besideAFile(server, lastId), laterNs, laterNs), 2);
+    }
+
+    private static List<PostedExtents> besideAFile(String server, long lastId) {
+        return List.of(new PostedExtents(
+                List.of(new PostedExtents.Copy(STREAM, "file", 99)),
+                List.of(),
+                List.of(new PostedExtents.Copy(STREAM, server, lastId))));
     }
 
     private Optional<PostedExtents.Copy> copyAfterARoundTripOf(Duration trip) throws Exception {
@@ -48,7 +72,7 @@ class PostingTest {
             return loop.call(() -> {
                 long seenNs = loop.nanoTime() - trip.toNanos();
                 posting.onProgress(new Poster.Progress(cursor, true, "server", seenNs, "", ""), OptionalLong.of(0));
-                return posting.copy(node.name());
+                return posting.copy(node.name()).or(posting::lateCopy);
             });
         }
     }

@@ -50,7 +50,8 @@ public record AccountRecord(RequestRecord record, int account) {
         Column time = table == PartTable.REQUESTS ? RequestTable.TIME : Results.TIME;
         Chain chain = record.whole(
                 Point.START,
- account,                table,
+                account,
+                table,
                 firstMs,
                 toMs,
                 fromMs.isEmpty() ? RequestRecord.Start.ANYWHERE : RequestRecord.Start.FOUNDING);
@@ -93,8 +94,8 @@ public record AccountRecord(RequestRecord record, int account) {
         List<long[]> closed = new ArrayList<>();
         Cursor next = from;
         int scans = 0;
-        Chain chain =
-                record.whole(from.after, account, PartTable.RESULTS, from.fromMs, Long.MAX_VALUE, RequestRecord.Start.FOUNDING);
+        Chain chain = record.whole(
+                from.after, account, PartTable.RESULTS, from.fromMs, Long.MAX_VALUE, RequestRecord.Start.FOUNDING);
         for (Stretch stretch : chain.stretches) {
             int skip = stretch.start().equals(from.after) ? from.rows : 0;
             for (boolean more = stretch.mayHaveRows(from.fromMs, Long.MAX_VALUE); more; ) {

@@ -29,7 +29,11 @@ record HoleTimes(RequestRecord record, Chain chain, Chain.Hole hole, int account
             } else if (chain.summary(stretch.last()).cut().stream().anyMatch(cut -> cut.timeMs() > timeMs)) {
                 return true;
             }
-            record.scan(stretch, PartTable.REQUESTS, Question.Filter.ALL, row -> later[0] |= RequestTable.TIME.of(row) > timeMs);
+            record.scan(
+                    stretch,
+                    PartTable.REQUESTS,
+                    Question.Filter.ALL,
+                    row -> later[0] |= RequestTable.TIME.of(row) > timeMs);
         }
         return later[0];
     }
@@ -66,7 +70,8 @@ record HoleTimes(RequestRecord record, Chain chain, Chain.Hole hole, int account
     private long aheadMs() {
         return IntStream.of(hole.last(), hole.next())
                 .filter(at -> at >= 0 && at < chain.stretches.size())
-                .mapToObj(at -> new Question.Scan(chain.stretches.get(at).first(), PartTable.REQUESTS, Question.Filter.ALL, 0, SAMPLED_ROWS))
+                .mapToObj(at -> new Question.Scan(
+                        chain.stretches.get(at).first(), PartTable.REQUESTS, Question.Filter.ALL, 0, SAMPLED_ROWS))
                 .flatMap(sample -> record.scan(sample).decode(PartTable.REQUESTS).stream())
                 .filter(row -> RequestTable.TIME.isIn(row) && RequestTable.SEQUENCE.isIn(row))
                 .mapToLong(RequestTable.MATCHED_AFTER_MS::of)

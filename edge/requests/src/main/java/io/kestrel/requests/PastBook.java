@@ -1,6 +1,5 @@
 package io.kestrel.requests;
 
-import java.util.function.LongPredicate;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OrderEvent;
@@ -15,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 
 /** One instrument's book after all that matching did up to a time. Each order-management group adds the orders of its own accounts. */
 public final class PastBook {
@@ -128,17 +128,24 @@ public final class PastBook {
                 .filter(point -> Generations.of(point.id()) < generation)
                 .orElse(Point.START);
         return chain.stretches.stream()
-                .anyMatch(stretch ->
-                        stretch.life() == kept.life() && !kept.isBefore(stretch.end()) && passes(chain, stretch) && hasOwnLaterResult(record, stretch));
+                .anyMatch(stretch -> stretch.life() == kept.life()
+                        && !kept.isBefore(stretch.end())
+                        && passes(chain, stretch)
+                        && hasOwnLaterResult(record, stretch));
     }
 
     /** A promotion ends a life with results of a generation of its own, which may be later than some that it lost. */
     private boolean hasOwnLaterResult(RequestRecord record, Stretch stretch) {
         boolean[] found = {false};
-        record.scan(stretch, PartTable.RESULTS, Question.Filter.ALL, row -> found[0] |= Results.RESULT_ID.isIn(row)
-                && Results.MATCHING_GROUP.of(row) == instrument.matchingGroup()
-                && Results.TIME.of(row) > timeMs
-                && Generations.of(Results.RESULT_ID.of(row)) <= Generations.of(stretch.end().id()));
+        record.scan(
+                stretch,
+                PartTable.RESULTS,
+                Question.Filter.ALL,
+                row -> found[0] |= Results.RESULT_ID.isIn(row)
+                        && Results.MATCHING_GROUP.of(row) == instrument.matchingGroup()
+                        && Results.TIME.of(row) > timeMs
+                        && Generations.of(Results.RESULT_ID.of(row))
+                                <= Generations.of(stretch.end().id()));
         return found[0];
     }
 
@@ -224,7 +231,9 @@ public final class PastBook {
                 life = summary.part().isDated() ? summary.part().life() : life;
                 for (Recorded.Counted census : summary.censuses()) {
                     var start = new Point(summary.part().life(), census.afterId());
-                    if (census.matchingGroup() == instrument.matchingGroup() && census.timeMs() <= timeMs && !followsLaterRows(record, chain, start)) {
+                    if (census.matchingGroup() == instrument.matchingGroup()
+                            && census.timeMs() <= timeMs
+                            && !followsLaterRows(record, chain, start)) {
                         return Optional.of(start);
                     }
                 }
@@ -261,8 +270,16 @@ public final class PastBook {
     private boolean hasRowOfMatching(RequestRecord record, Stretch stretch, LongPredicate time) {
         var filter = new Question.Filter(0, instrument.id());
         boolean[] found = {false};
-        record.scan(stretch, PartTable.REQUESTS, filter, row -> found[0] |= RequestTable.SEQUENCE.isIn(row) && time.test(matchedMs(row)));
-        record.scan(stretch, PartTable.RESULTS, filter, row -> found[0] |= !Results.isCensus(row) && time.test(Results.TIME.of(row)));
+        record.scan(
+                stretch,
+                PartTable.REQUESTS,
+                filter,
+                row -> found[0] |= RequestTable.SEQUENCE.isIn(row) && time.test(matchedMs(row)));
+        record.scan(
+                stretch,
+                PartTable.RESULTS,
+                filter,
+                row -> found[0] |= !Results.isCensus(row) && time.test(Results.TIME.of(row)));
         return found[0];
     }
 
@@ -272,7 +289,9 @@ public final class PastBook {
 
     /** That of the first stretch which ends after a point. */
     private static int placeOf(Point point, Chain chain) {
-        return (int) chain.stretches.stream().takeWhile(stretch -> !point.isBefore(stretch.end())).count();
+        return (int) chain.stretches.stream()
+                .takeWhile(stretch -> !point.isBefore(stretch.end()))
+                .count();
     }
 
     /** A group that was founded after the time had none. */
@@ -301,8 +320,7 @@ public final class PastBook {
     }
 
     private void onRequest(long[] row) {
-        boolean arrived = RequestTable.SEQUENCE.isIn(row)
-                && matchedMs(row) <= timeMs;
+        boolean arrived = RequestTable.SEQUENCE.isIn(row) && matchedMs(row) <= timeMs;
         if (RequestTable.SIDE.isIn(row) && (arrived || RequestTable.OUTCOME.of(row) == RequestTable.PENDING)) {
             Order order = new Order();
             order.buy = RequestTable.SIDE.of(row) == RequestTable.BUY;

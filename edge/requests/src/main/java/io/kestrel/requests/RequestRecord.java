@@ -105,7 +105,7 @@ public final class RequestRecord {
             }
             Optional<Chain.Hole> hole = chain.holes().stream()
                     .filter(one -> !(start == Start.ANYWHERE && hasHeardAll() && isBeforeAll(one, chain)))
-.filter(one -> new HoleTimes(this, chain, one, account).mayHave(table, fromMs, toMs))
+                    .filter(one -> new HoleTimes(this, chain, one, account).mayHave(table, fromMs, toMs))
                     .findFirst();
             if (hole.isEmpty()) {
                 if (start == Start.FOUNDING && after.equals(Point.START) && isStart(chain) && startMs(chain) > fromMs) {

@@ -72,7 +72,11 @@ record Summary(
 
     /** Zero unless it has both a receipt and a result of that group. */
     long reachedMs(int matchingGroup) {
-        return reached.stream().filter(one -> one.matchingGroup == matchingGroup).mapToLong(Reached::timeMs).findFirst().orElse(0);
+        return reached.stream()
+                .filter(one -> one.matchingGroup == matchingGroup)
+                .mapToLong(Reached::timeMs)
+                .findFirst()
+                .orElse(0);
     }
 
     /** The time of the last {@link Recorded.Led} through an ID, or {@link #UNKNOWN} if the part does not show it. */

@@ -1,13 +1,13 @@
 package io.kestrel.requests;
 
-import io.kestrel.testkit.KnownBug;
-import io.kestrel.protocol.Action;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kestrel.protocol.Action;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Request;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -131,8 +131,10 @@ final class RecordGapsTest {
         long lostMs = venue.timeMs + 3;
         var account = withoutWhatHappensIn(() -> venue.refuse(false, 5), () -> {});
 
-        assertThatThrownBy(() -> count(account, PartTable.REQUESTS, 0, lostMs)).isInstanceOf(NotRecordedException.class);
-        assertThat(count(account, PartTable.REQUESTS, 0, venue.sent.get(0).getValue())).isOne();
+        assertThatThrownBy(() -> count(account, PartTable.REQUESTS, 0, lostMs))
+                .isInstanceOf(NotRecordedException.class);
+        assertThat(count(account, PartTable.REQUESTS, 0, venue.sent.get(0).getValue()))
+                .isOne();
     }
 
     @Test
@@ -148,7 +150,8 @@ final class RecordGapsTest {
         venue.held.clear();
         var account = withoutWhatHappensIn(venue::drain, () -> {});
 
-        assertThatThrownBy(() -> count(account, PartTable.RESULTS, 0, outageMs)).isInstanceOf(NotRecordedException.class);
+        assertThatThrownBy(() -> count(account, PartTable.RESULTS, 0, outageMs))
+                .isInstanceOf(NotRecordedException.class);
         assertThat(count(account, PartTable.RESULTS, 0, settledMs)).isOne();
     }
 
@@ -160,7 +163,8 @@ final class RecordGapsTest {
 
         assertThatThrownBy(() -> count(account, PartTable.RESULTS, fromMs, Long.MAX_VALUE))
                 .isInstanceOf(NotRecordedException.class);
-        assertThat(count(account, PartTable.RESULTS, fromMs + 1_000, Long.MAX_VALUE)).isZero();
+        assertThat(count(account, PartTable.RESULTS, fromMs + 1_000, Long.MAX_VALUE))
+                .isZero();
     }
 
     @Test
@@ -169,8 +173,11 @@ final class RecordGapsTest {
         long fromMs = venue.timeMs + 500;
         var account = withoutWhatHappensIn(this::cancelOne, () -> {});
 
-        KnownBug.expectFailure("skew-2", "to raise a throwable", () -> assertThatThrownBy(() -> count(account, PartTable.RESULTS, fromMs, Long.MAX_VALUE))
-                .isInstanceOf(NotRecordedException.class));
+        KnownBug.expectFailure(
+                "skew-2",
+                "to raise a throwable",
+                () -> assertThatThrownBy(() -> count(account, PartTable.RESULTS, fromMs, Long.MAX_VALUE))
+                        .isInstanceOf(NotRecordedException.class));
     }
 
     @Test
@@ -406,7 +413,11 @@ final class RecordGapsTest {
     /** Without the rows of censuses and receipts. */
     private static int count(AccountRecord account, PartTable table, long fromMs, long toMs) {
         int[] rows = {0};
-        account.read(table, OptionalLong.of(fromMs), toMs, row -> rows[0] += table == PartTable.REQUESTS || Results.RESULT_ID.isIn(row) ? 1 : 0);
+        account.read(
+                table,
+                OptionalLong.of(fromMs),
+                toMs,
+                row -> rows[0] += table == PartTable.REQUESTS || Results.RESULT_ID.isIn(row) ? 1 : 0);
         return rows[0];
     }
 

@@ -6,7 +6,6 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.protocol.Outcome;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

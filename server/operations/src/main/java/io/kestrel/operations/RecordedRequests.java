@@ -99,7 +99,8 @@ public record RecordedRequests(Cluster cluster, int omsGroup) {
     /** Has the group end its part, if it keeps a record. */
     public void cut(Duration timeout) {
         var members = cluster.config().members("oms-" + omsGroup);
-        if (cluster.connections().oms(members).within(timeout).venue().rulesVersion() >= OmsCall.GetRequestRecord.RULES) {
+        if (cluster.connections().oms(members).within(timeout).venue().rulesVersion()
+                >= OmsCall.GetRequestRecord.RULES) {
             cluster.connections().group(members).call(false, OmsCall.CODEC.encode(new OmsCall.SealRequests()), timeout);
         }
     }

@@ -33,6 +33,7 @@ public final class Mender {
     private int lostRanges;
     private volatile String unmended = "";
     private volatile boolean damaged;
+    private boolean hasMetGap;
 
     public Mender(Tables tables, RecordSource peers, String stream) {
         this.tables = tables;
@@ -48,6 +49,10 @@ public final class Mender {
     /** Whether some of {@link #unmended} is this database's own fault, and not a range that it was never given. */
     public boolean isDamaged() {
         return damaged;
+    }
+
+    public boolean hasMetGap() {
+        return hasMetGap;
     }
 
     /** What the last step has mended; empty if nothing. */
@@ -107,6 +112,7 @@ public final class Mender {
     private boolean checkNext() throws SQLException {
         Piece piece = tables.in(stream, posted -> posted.read(id));
         if (piece instanceof Piece.Missing missing) {
+            hasMetGap = true;
             return mend(missing.gap());
         }
         id = piece instanceof Piece.Held held ? held.block().last().id() : endId;

@@ -19,6 +19,7 @@ public final class Copies implements RecordSource {
     public Piece read(String stream, long afterId) {
         List<String> failures = new ArrayList<>();
         List<Gap> gaps = new ArrayList<>();
+        List<Gap> inAll = new ArrayList<>();
         long lastId = 0;
         int silent = 0;
         for (RecordSource source : sources) {
@@ -29,6 +30,9 @@ public final class Copies implements RecordSource {
                 }
                 if (piece instanceof Piece.Missing missing) {
                     gaps.add(missing.gap());
+                    if (missing.inAll()) {
+                        inAll.add(missing.gap());
+                    }
                 } else if (piece instanceof Piece.End end) {
                     lastId = Math.max(lastId, end.lastId());
                 } else {
@@ -44,13 +48,11 @@ public final class Copies implements RecordSource {
         if (silent > 0 && silent == sources.size()) {
             throw new KestrelException("no ledger can supply " + stream + ": " + String.join("; ", failures));
         }
-        return gaps.isEmpty()
-                ? new Piece.End(lastId, String.join("; ", failures))
-                : new Piece.Missing(
-                        Collections.min(
-                                gaps,
-                                Comparator.comparingLong((Gap gap) -> gap.to().id())
-                                        .thenComparing(Gap::cause)),
-                        String.join("; ", failures));
+        if (gaps.isEmpty()) {
+            return new Piece.End(lastId, String.join("; ", failures));
+        }
+        Gap shortest = Collections.min(
+                gaps, Comparator.comparingLong((Gap gap) -> gap.to().id()).thenComparing(Gap::cause));
+        return new Piece.Missing(shortest, String.join("; ", failures), inAll.contains(shortest));
     }
 }

@@ -85,6 +85,30 @@ class PostgresTest extends PostgresContract {
     }
 
     @Test
+    @Timeout(300)
+    void soIsOneWhoseEveryAnswerTakesOverTwoSeconds() throws Exception {
+        try (var link = new SlowLink(port);
+                var pair = new LedgerPair(
+                        folder,
+                        url(link.port(), "postgres", "ledger"),
+                        "",
+                        new GeneratedBus(Integer.MAX_VALUE, 500_000_000))) {
+            while (pair.releasedId.get() == 0) {
+                Thread.sleep(10);
+            }
+            link.delayMs = 2_100;
+            long quickId = audit().cursor().id();
+
+            while (pair.releasedId.get() <= quickId) {
+                Thread.sleep(10);
+            }
+
+            assertThat(pair.releasedId.get())
+                    .isLessThanOrEqualTo(audit().cursor().id());
+        }
+    }
+
+    @Test
     void postingResumesAfterTheServerCrashes() throws Exception {
         try (Poster poster = poster(CLUSTER, 300_000)) {
             long postedId = poster.step().cursor().id();

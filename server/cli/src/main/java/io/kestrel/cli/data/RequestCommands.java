@@ -10,7 +10,6 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LoggedGroups;
 import io.kestrel.operations.RecordedRequests;
 import io.kestrel.operations.verify.Drain;
-import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;

@@ -1,6 +1,5 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.operations.RecordedRequests;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -16,6 +15,7 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.DurableFiles;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.operations.Maintenance;
+import io.kestrel.operations.RecordedRequests;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.real.disk.FileDisk;
 import io.kestrel.platform.real.disk.PrivateFiles;
@@ -249,7 +249,7 @@ public final class BackupTaker {
     private RecordSource notingSilence(RecordSource record) {
         return (stream, afterId) -> {
             Piece piece = record.read(stream, afterId);
-            if (!piece.unanswered().isEmpty()) {
+            if (!piece.unanswered().isEmpty() && !(piece instanceof Piece.Missing missing && missing.inAll())) {
                 unanswered.put(stream, piece.unanswered());
             }
             return piece;
