@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.ledger.LedgerClient;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;

@@ -9,6 +9,7 @@ import io.kestrel.kafka.topic.BatchHeaders;
 import io.kestrel.kafka.topic.LeaderLog;
 import io.kestrel.kafka.topic.Probe;
 import io.kestrel.kafka.topic.TopicRecord;
+import io.kestrel.kafka.topic.TopicSeries;
 import io.kestrel.stream.Registry;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,13 +25,13 @@ import org.apache.kafka.common.requests.ProduceResponse;
  * Sees to it that a stock consumer in a topic that its stream has left meets a closing record, whatever Kafka loses. Such a topic gets
  * no more messages, so this needs no fence.
  */
-record ClosedTopics(Brokers brokers, String stream, Consumers consumers) {
+record ClosedTopics(Brokers brokers, String stream, Probe shared, Consumers consumers) {
     /** A running consumer's offset from a lost tail may lie just past the first. Kafka resets one that lies further on. */
     private static final int CLOSINGS = 2;
 
-    /** Adds at most one record to each topic. Returns an alarm for each in which a transaction hides it. */
+    /** Adds at most one record to each topic. Returns alarms: a transaction hides that record, or messages before it are lost. */
     List<String> mend(List<Registry.Name> names, Fence.Producer clock) {
-        List<String> blocked = new ArrayList<>();
+        List<String> alarms = new ArrayList<>();
         List<TopicPartition> series = brokers.listing().lastKnown().series(stream);
         for (int next = 1; next < series.size(); next++) {
             TopicPartition closed = series.get(next - 1);
@@ -38,7 +39,7 @@ record ClosedTopics(Brokers brokers, String stream, Consumers consumers) {
                 TopicName sequel = TopicName.of(series.get(next).topic());
                 var lost = new LostProducers(brokers, log);
                 if (!lost.retire(lost.hanging())) {
-                    blocked.add("a transaction hangs in " + closed.topic()
+                    alarms.add("a transaction hangs in " + closed.topic()
                             + ", so a stock consumer is not told that the stream goes on in " + sequel
                             + ". Grant the right to Alter the cluster until this alarm ends");
                     continue;
@@ -49,7 +50,8 @@ record ClosedTopics(Brokers brokers, String stream, Consumers consumers) {
                 }
             }
         }
-        return blocked;
+        TopicSeries.of(shared, series).faultBetween().ifPresent(alarms::add);
+        return alarms;
     }
 
     private boolean endsWithClosings(LeaderLog log, long endOffset) {

@@ -37,7 +37,7 @@ final class TopicKeeper implements AutoCloseable {
     private volatile List<BusCall.Cursor> cursors = List.of();
     private volatile Optional<String> trouble = Optional.empty();
     private volatile Optional<String> closingTrouble = Optional.empty();
-    private volatile List<String> blockedTopics = List.of();
+    private volatile List<String> closedAlarms = List.of();
     private volatile boolean mayLackNames;
     private boolean tablesSound;
     private @Nullable Publication swept;
@@ -77,7 +77,7 @@ final class TopicKeeper implements AutoCloseable {
     /** Nothing that is wrong with an earlier topic may stop the stream. */
     private void mendClosedTopics(Publication session) {
         try {
-            blockedTopics = new ClosedTopics(brokers, stream, tables.consumers)
+            closedAlarms = new ClosedTopics(brokers, stream, probe, tables.consumers)
                     .mend(logged.names(), session.held().producer());
             closingTrouble = Optional.empty();
         } catch (KafkaException | KestrelException e) {
@@ -109,7 +109,7 @@ final class TopicKeeper implements AutoCloseable {
     List<String> alarms() {
         Optional<String> unsynced =
                 inspection.unsyncedOffsets().filter(cause -> tables.consumers.followsStockConsumer());
-        return Stream.of(watch.fault().stream(), unsynced.stream(), blockedTopics.stream())
+        return Stream.of(watch.fault().stream(), unsynced.stream(), closedAlarms.stream())
                 .flatMap(alarms -> alarms)
                 .toList();
     }

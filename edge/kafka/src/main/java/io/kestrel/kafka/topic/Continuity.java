@@ -57,9 +57,14 @@ public final class Continuity {
                     ? Optional.empty()
                     : fault(record, "goes on from other content than it has for ID " + afterId);
         }
-        return isSkipTo(entry, record)
-                ? Optional.empty()
-                : fault(record, "lacks IDs " + (before.id() + 1) + " to " + afterId);
+        if (isSkipTo(entry, record)) {
+            return Optional.empty();
+        }
+        String lack = "lacks IDs " + (before.id() + 1) + " to " + afterId;
+        TopicName topic = TopicName.of(record.topic());
+        return topic.isSequel() && afterId < topic.firstId()
+                ? Optional.of("the topic before " + topic + " has lost its tail, and " + lack)
+                : fault(record, lack);
     }
 
     /** Whether the record, which holds that entry, is the next after {@code before} in a topic without faults. */

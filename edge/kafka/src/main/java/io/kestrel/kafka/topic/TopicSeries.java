@@ -2,6 +2,7 @@ package io.kestrel.kafka.topic;
 
 import io.kestrel.kafka.broker.TopicName;
 import io.kestrel.protocol.Position;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -52,6 +53,22 @@ public record TopicSeries(Probe probe, List<TopicPartition> topics) {
     /** The last message with a lower ID, before any open transaction. */
     public Optional<Probe.Tail> lastBefore(long id) {
         return last(topic -> probe.offsetOf(topic, id));
+    }
+
+    /** The first place where a topic does not go on from those before it. */
+    public Optional<String> faultBetween() {
+        List<String> faults = new ArrayList<>();
+        for (int next = 1; next < topics.size() && faults.isEmpty(); next++) {
+            Continuity chain = new TopicSeries(probe, topics.subList(0, next))
+                    .last(probe::stableOffset)
+                    .map(tail -> new Continuity(tail.position()))
+                    .orElseGet(() -> Continuity.from(oldest(), probe.startOffset(oldest())));
+            probe.scanOwn(topics.get(next), 0, probe.stableOffset(topics.get(next)), true, first -> {
+                chain.add(first.record()).ifPresent(faults::add);
+                return false;
+            });
+        }
+        return faults.stream().findFirst();
     }
 
     /** The first message with a later ID. */

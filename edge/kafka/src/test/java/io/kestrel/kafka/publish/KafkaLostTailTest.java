@@ -13,6 +13,7 @@ import io.kestrel.kafka.StockConsumer;
 import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.kafka.topic.TopicAudit;
 import io.kestrel.stream.Bookmarks;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -124,6 +125,28 @@ class KafkaLostTailTest extends LoneBrokerScenario {
 
         await(() -> StockConsumer.readAll(kafka.bootstrap(), topic).id() == 300, () -> "another closing record");
         assertThat(bus.audit(STREAM, TIMEOUT).fault()).isEmpty();
+    }
+
+    @Test
+    void aClosedTopicThatLosesMessagesIsAnAlarm() throws IOException {
+        register("risk");
+        publishAndStop(1, 60);
+        copy(topic + "-0");
+        publishAndStop(2, 100);
+        try (Leader restored = node(2, 1).fence()) {
+            publish(restored, 200);
+        }
+
+        restartWithCopiesOf(topic + "-0");
+        Leader leader = node(2, 2).fence();
+        publish(leader, 300);
+
+        await(() -> !leader.alarms().isEmpty(), () -> "an alarm");
+        String fault =
+                "the topic before " + bus.topicOf(STREAM, TIMEOUT) + " has lost its tail, and lacks IDs 61 to 100";
+        assertThat(leader.alarms()).containsExactly(fault);
+        assertThat(bus.audit(STREAM, TIMEOUT).fault()).contains(fault);
+        KnownBug.expectFailure("wires-4", "[previous ID]", () -> assertTopicIsHistoryThrough(300));
     }
 
     @Test

@@ -220,7 +220,14 @@ class KafkaStaleBrokerTest extends KafkaScenario {
         CLIENTS.deafPort = kafka.port(3);
         Leader leader = leader(2);
 
-        await(() -> leader.askConsumedId() == 100, () -> "the commit to reach the publisher");
+        await(
+                () -> {
+                    // On a busy host Kafka can drop both others for a moment, and the deaf one then leads.
+                    Brokers.await(
+                            admin.electLeaders(ElectionType.PREFERRED, null).partitions());
+                    return leader.askConsumedId() == 100;
+                },
+                () -> "the commit to reach the publisher");
         await(() -> leader.notes().toString().matches(".*broker 3 at .* does not answer.*"), leader.notes()::toString);
         bus.prepare(TIMEOUT);
         await(() -> leader.endpoints.outOfSight(true).equals(List.of("Kafka's broker 3")), () -> "it to be missed");

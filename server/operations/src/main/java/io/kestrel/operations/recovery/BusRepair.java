@@ -149,7 +149,8 @@ public final class BusRepair {
     private void vouchFor(String stream) {
         if (cluster.bus() instanceof KafkaBus kafka) {
             kafka.audit(stream, TIMEOUT).fault().ifPresent(fault -> {
-                throw new KestrelException(fault + ". No record can be taken out of a topic: wait until it is"
+                throw new KestrelException(fault + ". A consumer gets over a gap by skip-consumer."
+                        + " No record can be taken out of a topic: wait until it is"
                         + " trimmed past them, or delete the topic and run this again");
             });
         }
