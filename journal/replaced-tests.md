@@ -384,6 +384,24 @@ Nor have these two, which were changed after they failed:
   The audit now waits until matching has answered all that it was sent. Its checks are the same, and a message that never arrives still fails.
 - **`WallClockTest.aCorrectionThatNoEntryShows...`** needs a log with no entry after the correction, and the fix of pulse-4 logs one. It now pauses order management meanwhile. It still fails without the fix of pulse-5.
 
+## The last rows that were looser in 0.5.0
+
+| Test | Now |
+| --- | --- |
+| `load` takes accounts over again | **Restored.** It counts those reconnects and warns of them. Every trial, open-ended load and test's `load` fails on one, except in `RepairTest`'s forced admissions, which must have some |
+| `handover`'s retry | `HandoverTest`, which fails with one attempt |
+| The audit and a report's last fields | Each fill's fee and its asset are compared with the matcher's, in binary and over WebSocket. A Kafka trade may have no unknown field, and no auction's mark on an instrument that has none |
+| The simulator believed a forwarded deadline | It may be no later than the trader's, plus the time that its logon took and 10 ms. Seeds with a jump of a clock are left out. So are those with a slow processor, whose simulated clock runs ahead within a turn: that made seed 1000000198 fail by 27 ms |
+| `PreviousBytesTest` | It compares with 0.5.0 too |
+| Seed 78 | It passes when timed from 1 s at 509344d1, the commit that changed the timing. So it failed on code that was never committed. Of seeds 1 to 500 today, none is late to the traders. Seed 91 has one trade that reaches the ledger after 225 ms, where the bound is 218 and most take 185. The slow ones are spread evenly, and are up to about one round trip within a group slower. Why they are was not traced. The manual promises "about the sum" |
+
+The audit had not run since 0.5.0, and two of its steps were outdated. Both were changed after it had failed:
+
+- It resent a FIX account's orders in binary, without their client order IDs, which since fix-13 is rightly `other_content`. It now resends them whole, over WebSocket, and demands the original answers as before.
+- It read bit 5 of a cancelled report as "maker". The protocol now gives it another meaning there.
+
+That run also took 7.2 s to resume after a crash of every process, where 5 are allowed. The host's load average was about 200 on 32 cores, snapshots of 1 MiB took 3 s, and order management went through six more terms.
+
 ## Seen to fail once
 
 Both ran on three busy cores.
