@@ -29,6 +29,7 @@ With one bit flipped in the leader's table of IDs, a paid transfer that was sent
 
 Under rules 6, a running checksum of all replies to commands is part of both digests, and of a snapshot's head. Replies already wait for the digests, so it costs a CRC of each reply and no round trip. Orders are not commands.
 Asking followers for each reply, as with queries, would have cost a round trip, and they would have had to keep old replies.
+We first overlooked one reply that rightly differed: matching answered a start of rules with the newest that its release knows. That could have stopped sound replicas at the next upgrade.
 
 ## Snapshots
 

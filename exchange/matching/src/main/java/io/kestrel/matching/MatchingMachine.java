@@ -437,7 +437,8 @@ public final class MatchingMachine implements Machine {
             return new UnsafeBuffer(new byte[0]);
         }
         startRules(Rules.Start.CODEC.decode(body).version(), timeMs);
-        return Rules.CODEC.encode(rules());
+        // Replicas of different releases compare this reply, so it cannot say what this one knows.
+        return Rules.CODEC.encode(new Rules(rules().started(), rules().started()));
     }
 
     @Override

@@ -3,8 +3,10 @@ package io.kestrel.matching;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.matching.book.RulesVersion;
+import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.Directive;
 import io.kestrel.replication.Image;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -80,6 +83,14 @@ class MatchingPropertiesTest {
             }
         }
         return venue.machine.digest();
+    }
+
+    @Example
+    void theReplyToAStartOfRulesIsTheSameInEveryRelease() {
+        var start = Rules.Start.CODEC.encode(new Rules.Start(Identity.RECOVERY, 5));
+
+        assertThat(Rules.CODEC.decode(new Venue().newMachine().onCommand(start, 1)))
+                .isEqualTo(new Rules(5, 5));
     }
 
     @Property(tries = 60, seed = "2", shrinking = ShrinkingMode.OFF)
