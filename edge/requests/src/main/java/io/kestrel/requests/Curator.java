@@ -18,6 +18,9 @@ public final class Curator {
     private static final int SPARE_DAYS = 7;
 
     private static final long DAY_MS = 86_400_000;
+    /** Days whose storage is away come back only while this much more is left, since the database may share the disk. */
+    private static final long RESERVE_BYTES = 1L << 30;
+
     private static final int COPIES_A_STEP = 64;
     private static final long CHECK_NS = 20_000_000;
     private static final long NAP_NS = 100_000_000;
@@ -37,6 +40,7 @@ public final class Curator {
     private final LongSupplier clockMs;
     private @Nullable Part checked;
     private long restNs;
+    private boolean hadGap;
     private int comparedJumps;
     private volatile int mendedJumps;
 
@@ -72,6 +76,9 @@ public final class Curator {
                 .takeWhile(part -> !kept.isBefore(part.end()))
                 .toList()) {
             shelf.delete(old);
+        }
+        if (hadGap) {
+            shelf.findReturned(kept);
         }
         if (jumps != comparedJumps) {
             comparedJumps = jumps;
@@ -144,7 +151,9 @@ public final class Curator {
                 after = part.end();
                 compared.put(number, after);
                 // A spool will come sealed, so until then it only fills holes.
-                if (!durable.isBefore(part.end()) && !(part.sealed() ? shelf.holds(part, peer) : shelf.covers(part))) {
+                if (!durable.isBefore(part.end())
+                        && !(part.sealed() ? shelf.holds(part, peer) : shelf.covers(part))
+                        && hasRoomFor(part)) {
                     new Copier(shelf, peer).copySealed(part);
                     copied++;
                 }
@@ -158,10 +167,18 @@ public final class Curator {
         return copied > 0;
     }
 
+    private boolean hasRoomFor(Part part) throws IOException {
+        return !shelf.isAway(part)
+                || shortage(Files.getFileStore(shelf.folder).getUsableSpace() - RESERVE_BYTES)
+                        .isEmpty();
+    }
+
     /** A gap that an operator has accepted on another copy is accepted here too. */
     private String gap(List<RequestSource> peers, long keptFromMs) throws IOException {
         try {
-            for (RecordGap gap : new RequestRecord(List.of(shelf.source())).gaps(keptFromMs)) {
+            List<RecordGap> gaps = new RequestRecord(List.of(shelf.source())).gaps(keptFromMs);
+            hadGap = !gaps.isEmpty();
+            for (RecordGap gap : gaps) {
                 if (shelf.hasAccepted(gap)) {
                     continue;
                 }

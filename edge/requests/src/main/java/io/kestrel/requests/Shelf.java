@@ -11,6 +11,7 @@ import io.kestrel.requests.parquet.DamagedException;
 import io.kestrel.requests.parquet.ParquetReader;
 import io.kestrel.requests.parquet.ParquetWriter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
@@ -26,7 +27,10 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -47,6 +51,9 @@ public final class Shelf {
     final String cluster;
 
     private final NavigableSet<Part> sealed = new ConcurrentSkipListSet<>(BY_END);
+
+    /** Sealed parts that have been found damaged or missing. */
+    private final Set<Part> doubted = ConcurrentHashMap.newKeySet();
 
     /** The most IDs that a sealed part has had. It bounds the search for overlaps. */
     private volatile long longest;
@@ -111,13 +118,66 @@ public final class Shelf {
         spooledParts().forEach(this::removeSpooled);
         List<Path> spools = new ArrayList<>();
         for (Path file : files()) {
-            Part.ofFile(file).ifPresent(this::put);
+            Part.ofFile(file).filter(part -> isInPlace(part, file)).ifPresent(this::put);
             if (Part.startOfSpool(file).isPresent()) {
                 spools.add(file);
             }
         }
         spools.sort(Comparator.comparing(file -> Part.startOfSpool(file).orElseThrow()));
         return spools;
+    }
+
+    /** Takes in the parts after a point whose files have come back, as those of a moved day do with its storage. */
+    void findReturned(Point after) throws IOException {
+        for (Path file : files()) {
+            Part part = Part.ofFile(file).orElse(null);
+            if (part == null || sealed.contains(part) || !after.isBefore(part.end())) {
+                continue;
+            }
+            try {
+                if (isInPlace(part, file)) {
+                    takeBack(part, file);
+                } else {
+                    copyIn(part, file);
+                }
+            } catch (DamagedException | NoSuchFileException ignored) {
+                // It stays a gap.
+            }
+        }
+    }
+
+    private void takeBack(Part part, Path file) throws IOException {
+        if (doubted.contains(part)) {
+            checkFiles(part);
+        }
+        synchronized (this) {
+            if (Files.exists(file)) {
+                put(part);
+            }
+        }
+    }
+
+    /** From behind a link that has been set aside. */
+    private void copyIn(Part part, Path file) throws IOException {
+        try (Drafts drafts = drafts(part)) {
+            for (PartTable table : PartTable.values()) {
+                try (OutputStream out = Files.newOutputStream(drafts.of(table))) {
+                    Files.copy(file.resolveSibling(part.fileIn(folder, table).getFileName()), out);
+                }
+                sync(drafts.of(table));
+            }
+            check(drafts.results(), part);
+            install(check(drafts.requests(), part), drafts);
+        }
+    }
+
+    private boolean isInPlace(Part part, Path file) {
+        return file.equals(part.fileIn(folder, PartTable.REQUESTS));
+    }
+
+    /** Whether its day has been moved to storage that is not there. */
+    boolean isAway(Part part) {
+        return part.sealed() && Files.isSymbolicLink(dayOf(part)) && !Files.exists(dayOf(part));
     }
 
     private List<Path> files() throws IOException {
@@ -275,13 +335,17 @@ public final class Shelf {
     /** Reads every byte of a sealed part, and returns whether it is sound. */
     boolean checkSealed(Part part) throws IOException {
         try {
-            for (PartTable table : PartTable.values()) {
-                check(part.fileIn(folder, table), part);
-            }
+            checkFiles(part);
             return true;
         } catch (DamagedException | NoSuchFileException e) {
             onDamage(part);
             return false;
+        }
+    }
+
+    private void checkFiles(Part part) throws IOException {
+        for (PartTable table : PartTable.values()) {
+            check(part.fileIn(folder, table), part);
         }
     }
 
@@ -303,6 +367,7 @@ public final class Shelf {
     void onDamage(Part part) {
         needsCare = true;
         if (part.sealed()) {
+            doubted.add(part);
             sealed.remove(part);
         } else {
             loaded = false;
@@ -335,6 +400,10 @@ public final class Shelf {
 
     synchronized Drafts drafts(Part part) throws IOException {
         Path day = dayOf(part);
+        if (isAway(part)) {
+            // The storage may yet return, with parts that no other copy has.
+            Files.move(day, Path.of(day + ".away-" + UUID.randomUUID()));
+        }
         if (!Files.exists(day)) {
             PrivateFiles.folder(day);
             sync(folder);

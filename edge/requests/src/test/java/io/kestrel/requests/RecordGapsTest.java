@@ -382,6 +382,53 @@ final class RecordGapsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMovedDayCountsAgainOnceItsStorageIsBack(boolean restarts) throws IOException {
+        TestCopy copy = withAMovedDay();
+        Files.move(folder.resolve("cold"), folder.resolve("away"));
+        if (restarts) {
+            stop(copy);
+            copy = copy("a").catchUp();
+        }
+        assertThat(copy.curate(9, venue.timeMs).gap()).isNotEmpty();
+
+        Files.move(folder.resolve("away"), folder.resolve("cold"));
+
+        assertThat(copy.curate(9, venue.timeMs).gap()).isEmpty();
+        assertHasAll(copy.record());
+    }
+
+    @Test
+    void meanwhileItIsCopiedBackAndWhatNoOtherCopyHasFollowsLater() throws IOException {
+        TestCopy copy = withAMovedDay();
+        TestCopy other = copy("other").catchUp();
+        Files.delete(other.files(PartTable.REQUESTS).get(0));
+        other.curate(9, venue.timeMs);
+        Files.move(folder.resolve("cold"), folder.resolve("away"));
+
+        copy.curate(9, venue.timeMs, other.shelf.source());
+        assertThat(copy.shelf.sealedParts()).isEqualTo(other.shelf.sealedParts());
+
+        Files.move(folder.resolve("away"), folder.resolve("cold"));
+        stop(copy);
+        copy = copy("a").catchUp();
+        assertThat(copy.curate(9, venue.timeMs).gap()).isEmpty();
+        assertHasAll(copy.record());
+    }
+
+    /** The copy "a", whose first day has two parts and is in the folder "cold". */
+    private TestCopy withAMovedDay() throws IOException {
+        for (int part = 1; part <= 3; part++) {
+            venue.refuse(false, 5);
+            venue.timeMs += part == 2 ? DAY_MS : 0;
+            seal();
+        }
+        TestCopy copy = copy("a").catchUp();
+        moveDay(folder.resolve("cold"));
+        return copy;
+    }
+
     /** The first day of the copy "a". Returns the link. */
     private Path moveDay(Path to) throws IOException {
         Path day = copy("a").shelf.folder.resolve("2027-01-15");
