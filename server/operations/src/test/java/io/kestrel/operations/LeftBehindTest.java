@@ -66,6 +66,23 @@ class LeftBehindTest {
     }
 
     @Test
+    void aNewLedgerWantsNoRequestsThatTheOthersHaveDeleted() throws IOException {
+        try (Cluster first = create()) {
+            Path file = Cluster.fileIn(dir);
+            DurableFiles.edit(
+                    file, Files.readString(file).replaceAll("name = .ledger-.*\n", "$0request_retention_days = 2\n"));
+
+            try (Cluster edited = first.reopen()) {
+                String name =
+                        NewLedgers.add(edited, List.of("127.0.0.1"), 0).get(0).name();
+                try (Cluster grown = edited.reopen()) {
+                    assertThat(grown.config().node(name).requestRetentionDays()).isEqualTo(2);
+                }
+            }
+        }
+    }
+
+    @Test
     void aLedgerThatTakesARemovedOnesNameGetsAnotherKey() throws IOException {
         try (Cluster first = create()) {
             Path file = Cluster.fileIn(dir);

@@ -2,6 +2,7 @@ package io.kestrel.operations.growth;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.Hosting;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.LedgerClient;
 import io.kestrel.ledger.database.Ledgers;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Adds ledgers to a cluster's file. Each copies the record from the others when it starts. */
 public final class NewLedgers {
@@ -52,6 +54,11 @@ public final class NewLedgers {
         }
         List<String> names = config.everyNode().stream().map(NodeConfig::name).toList();
         int port = firstPort == 0 ? Ports.firstFree(Growth.nextPort(config), 2 * count) : firstPort;
+        // With a longer one, what the others have deleted would be a gap.
+        int retentionDays = Ledgers.all(config).stream()
+                .mapToInt(NodeConfig::requestRetentionDays)
+                .max()
+                .orElse(NodeConfig.DEFAULT_REQUEST_RETENTION_DAYS);
         List<NodeConfig> ledgers = new ArrayList<>();
         for (int number = 1; ledgers.size() < count; number++) {
             String name = "ledger-" + number;
@@ -65,7 +72,11 @@ public final class NewLedgers {
                         model.dataDir().resolveSibling(name),
                         Math.min(model.heapMib(), NodeConfig.DEFAULT_HEAP_MIB),
                         "",
-                        NodeConfig.Ports.NONE.withHttp(model.ports().http() == 0 ? 0 : port + 2 * at + 1)));
+                        NodeConfig.Ports.NONE.withHttp(model.ports().http() == 0 ? 0 : port + 2 * at + 1),
+                        Optional.empty(),
+                        Optional.empty(),
+                        retentionDays,
+                        Hosting.PLAIN));
             }
         }
         Growth.write(cluster, ledgers, Files.readString(cluster.file()));
