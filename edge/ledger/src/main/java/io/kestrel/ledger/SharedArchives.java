@@ -15,15 +15,22 @@ final class SharedArchives {
     static void requireSeparate(NodeConfig own, List<NodeConfig> others) throws IOException {
         Path place = own.archive().orElseThrow().dir();
         for (NodeConfig other : others) {
+            // One data_dir in two ledgers' entries is a path on two hosts.
+            if (other.jdbcUrl().isEmpty()
+                    && shareADevice(place, other.dataDir())
+                    && !Files.isSameFile(own.dataDir(), other.dataDir())
+                    && !shareTheirDatabasesDevice(own, other)) {
+                throw sharing("database", other.dataDir());
+            }
             if (other.archive().isEmpty()) {
                 continue;
             }
             Path beside = place.resolve(other.name());
             Path theirs = Archive.folderOf(other).orElseThrow();
             if (Files.exists(beside)) {
-                throw sharing(beside);
+                throw sharing("archive", beside);
             } else if (shareADevice(place, theirs) && !shareTheirDatabasesDevice(own, other)) {
-                throw sharing(theirs);
+                throw sharing("archive", theirs);
             }
         }
     }
@@ -40,9 +47,9 @@ final class SharedArchives {
         return Files.exists(other) && Files.getAttribute(own, "unix:dev").equals(Files.getAttribute(other, "unix:dev"));
     }
 
-    private static IOException sharing(Path theirs) {
+    private static IOException sharing(String what, Path theirs) {
         return new IOException(
-                "another ledger's archive, " + theirs
-                        + ", is on the same storage; move one of the two folders to separate storage, and change that ledger's archive_dir");
+                "another ledger's " + what + ", " + theirs
+                        + ", is on the same storage; move an archive to separate storage, and change that ledger's archive_dir");
     }
 }

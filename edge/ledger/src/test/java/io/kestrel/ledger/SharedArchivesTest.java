@@ -34,6 +34,20 @@ class SharedArchivesTest {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void soIsOneOnTheDeviceOfAnotherLedgersDatabase() throws IOException {
+        var other = new NodeConfig("ledger-2", NodeConfig.LEDGER, new Address("127.0.0.1", 1), folder);
+
+        assertThatThrownBy(() -> SharedArchives.requireSeparate(ledger("ledger-1", Path.of("/proc")), List.of(other)))
+                .hasMessageContaining("is on the same storage");
+        assertThatCode(() -> SharedArchives.requireSeparate(ledger("ledger-1", folder), List.of(other)))
+                .as("one path on two hosts")
+                .doesNotThrowAnyException();
+        assertThatCode(() -> SharedArchives.requireSeparate(
+                        ledger("ledger-1", Files.createDirectory(folder.resolve("one"))), List.of(other)))
+                .doesNotThrowAnyException();
+    }
+
     private NodeConfig ledger(String name, Path dataDir) throws IOException {
         Path archive = folder.resolve("old-" + name);
         Files.createDirectories(archive.resolve(name));

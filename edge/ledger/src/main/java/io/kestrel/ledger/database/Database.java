@@ -65,6 +65,11 @@ public abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
     /** Closes every connection if they no longer lead to the stored data. */
     void checkStorage() throws SQLException {}
 
+    /** False if a later connection has had to go to another host. */
+    boolean isCurrent(Connection connection) throws SQLException {
+        return true;
+    }
+
     /** What an operator must see to before it fills the disk, or empty. */
     public String hazard() {
         return "";

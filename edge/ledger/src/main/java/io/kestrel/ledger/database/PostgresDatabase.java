@@ -4,7 +4,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.postgresql.core.BaseConnection;
 
 /**
  * A database on a PostgreSQL server. A pooler may give each transaction another session, or even another server, so
@@ -66,7 +68,12 @@ final class PostgresDatabase extends Database {
               AND pid IN (SELECT pid FROM pg_locks WHERE mode = 'RowExclusiveLock'
                           AND relation IN (to_regclass('cursors'), to_regclass('change_cursors')))""";
 
+    private static final Pattern SEVERAL_HOSTS = Pattern.compile(PREFIX + "//(" + HOST + "(?:," + HOST + ")+)/");
+
     private final String url;
+
+    /** That of the latest connection. A former primary may return as one, and all threads must go on seeing the same rows. */
+    private volatile String host = "";
 
     PostgresDatabase(String url) {
         this.url = url;
@@ -79,16 +86,42 @@ final class PostgresDatabase extends Database {
                     "jdbc_url must look like " + PREFIX + "//HOST[:PORT][,HOST...]/DATABASE?user=NAME&...,"
                             + " with a % only before two hex digits. It is not shown, as it may hold a password");
         }
-        Connection connection = open(url, DRIVER_DEFAULTS);
+        Connection connection = openAtTheLastHostOrAny();
         try {
             connection.setNetworkTimeout(Runnable::run, QUERY_TIMEOUT_MS);
             requireUnicode(connection);
             connection.setAutoCommit(false);
+            host = hostOf(connection);
             return connection;
         } catch (SQLException e) {
             connection.close();
             throw e;
         }
+    }
+
+    @Override
+    boolean isCurrent(Connection connection) throws SQLException {
+        return hostOf(connection).equals(host);
+    }
+
+    private Connection openAtTheLastHostOrAny() throws SQLException {
+        Matcher hosts = SEVERAL_HOSTS.matcher(url);
+        if (!host.isEmpty() && hosts.lookingAt()) {
+            try {
+                return open(url.substring(0, hosts.start(1)) + host + url.substring(hosts.end(1)), DRIVER_DEFAULTS);
+            } catch (SQLException away) {
+                // The next try names the cause, if it lasts.
+            }
+        }
+        return open(url, DRIVER_DEFAULTS);
+    }
+
+    private static String hostOf(Connection connection) throws SQLException {
+        return connection
+                .unwrap(BaseConnection.class)
+                .getQueryExecutor()
+                .getHostSpec()
+                .toString();
     }
 
     @Override

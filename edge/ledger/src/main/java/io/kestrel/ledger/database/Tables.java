@@ -84,7 +84,7 @@ public final class Tables implements AutoCloseable {
 
     private PostedStream open(String stream) throws SQLException {
         database.checkStorage();
-        if (connection != null && connection.isClosed()) {
+        if (connection != null && (connection.isClosed() || !database.isCurrent(connection))) {
             close();
         }
         PostedStream posted = streams.get(stream);

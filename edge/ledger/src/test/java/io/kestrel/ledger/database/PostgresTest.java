@@ -262,6 +262,33 @@ class PostgresTest extends PostgresContract {
     }
 
     @Test
+    void allOfALedgersThreadsStayWithTheSecondHostWhenTheFirstReturns() throws Exception {
+        Path second = home.resolveSibling(home.getFileName() + "-second");
+        int secondPort = PortBlock.onePort();
+        run("initdb", second, "--no-sync", "--auth=trust", "--username=ledger");
+        control("start", second, secondPort);
+        Database both = Database.at(
+                url().replace("/postgres?", ",127.0.0.1:" + secondPort + "/postgres?") + "&hostRecheckSeconds=0");
+        try (var idle = new Tables(both, CLUSTER);
+                var later = new Tables(both, CLUSTER);
+                var poster = new Poster(new Tables(both, CLUSTER), new GeneratedBus(31, 0), NOBODY, TRADES)) {
+            assertThat(Audit.extent(idle, TRADES).cursor().id()).isZero();
+            administer("template1", "ALTER DATABASE postgres ALLOW_CONNECTIONS false");
+            try {
+                stepUntil(poster, 31);
+            } finally {
+                administer("template1", "ALTER DATABASE postgres ALLOW_CONNECTIONS true");
+            }
+
+            assertThat(Audit.take(later, TRADES)).isEqualTo(whole(31));
+            assertThat(Audit.take(idle, TRADES)).isEqualTo(whole(31));
+        } finally {
+            control("stop", second, secondPort);
+            IoUtil.delete(second.toFile(), false);
+        }
+    }
+
+    @Test
     void aFrozenHostThatComesFirstInTheUrlIsPassedOver() throws Exception {
         try (var frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             Database both =
