@@ -41,11 +41,17 @@ public final class Slices {
         theirs.digests.addAll(digests);
     }
 
-    /** The last delivery that a majority has newly come to agree with, or 0. */
+    /** The last delivery that a majority has newly come to agree with, or 0. A digest covers the slices before it too. */
     public long takeAgreed(long releasedIndex) {
         long delivery = 0;
-        while (!own.isEmpty() && (own.getFirst().index <= releasedIndex || isAgreed(own.getFirst()))) {
-            delivery = own.removeFirst().delivery;
+        if (own.isEmpty()) {
+            return delivery;
+        }
+        for (Own slice : own) {
+            delivery = slice.index <= releasedIndex || isAgreed(slice) ? slice.delivery : delivery;
+        }
+        while (!own.isEmpty() && own.getFirst().delivery <= delivery) {
+            own.removeFirst();
         }
         return delivery;
     }

@@ -1,5 +1,9 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.testkit.KnownBug;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.TimeInForce;
+import java.util.function.Consumer;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,7 +49,43 @@ public class SlicedEntryTest {
     @Test
     public void aLongCommandIsAcceptedAndPublishesBeforeItEnds() {
         TradingFloor floor = new TradingFloor();
-        Seat seat = withManyOrders(floor);
+        assertPublishesEarly(floor, withManyOrders(floor), SlicedEntryTest::cancelAll);
+    }
+
+    @Test
+    void soDoesAFillOrKillOrderWhoseSumsOnlyTheFollowersHaveCached() {
+        TradingFloor floor = new TradingFloor();
+        assertPublishesEarly(floor, sellerBesideCachedSums(floor), seat -> sell(seat, ORDERS, TimeInForce.FOK));
+    }
+
+    @Test
+    void soDoesASweepInTheSameBlockAsSuchAnOrderThatIsKilled() {
+        TradingFloor floor = new TradingFloor();
+        Seat seller = sellerBesideCachedSums(floor);
+
+        KnownBug.expectFailure("spine-5", "results-1", () -> assertPublishesEarly(floor, seller, seat -> {
+            sell(seat, ORDERS + 1, TimeInForce.FOK);
+            sell(seat, ORDERS, TimeInForce.IOC);
+        }));
+    }
+
+    private static void sell(Seat seat, int orders, TimeInForce tif) {
+        Request sell = TradingFloor.request(false, tif);
+        sell.quantity *= orders;
+        assertThat(seat.session.send(sell)).isPositive();
+    }
+
+    private static Seat sellerBesideCachedSums(TradingFloor floor) {
+        withManyOrders(floor);
+        Group matching = floor.exchange.group("matching-1");
+        var bids = BookCall.CODEC.encode(new BookCall.GetLevels(1, true, 0));
+        for (SimReplica follower : matching.others(floor.exchange.awaitLeader(matching))) {
+            floor.await("it has the sums", () -> !BookCall.Page.CODEC.decode(follower.machine().onQuery(bids)).more());
+        }
+        return floor.logOn(TradingFloor.FIRST_ACCOUNT + 1, TradingFloor.WATCHED);
+    }
+
+    private static void assertPublishesEarly(TradingFloor floor, Seat seat, Consumer<Seat> send) {
         SimReplica leader = floor.exchange.awaitLeader(floor.exchange.group("matching-1"));
         floor.exchange.group("matching-1").hosts().forEach(host -> host.setStepNs(World.MILLIS / 2));
         Set<String> early = new HashSet<>();
@@ -58,8 +98,9 @@ public class SlicedEntryTest {
             }
         });
 
-        cancelAll(seat);
-        floor.await("it is accepted", () -> seat.session.unanswered() == 0);
+        send.accept(seat);
+        floor.await("it is answered", () -> seat.session.unanswered() == 0);
+        assertThat(seat.answers).endsWith(Outcome.ACCEPTED);
         floor.await("it has ended", () -> !leader.machine().isPaused());
 
         assertThat(early).containsExactlyInAnyOrder("receipts-1-1", "results-1");
