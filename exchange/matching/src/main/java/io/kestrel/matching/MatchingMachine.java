@@ -224,8 +224,10 @@ public final class MatchingMachine implements Machine {
         } else if (directive instanceof Directive.Relay relay) {
             RollCall call = relay.call();
             int receiver = omsGroup == call.asker() ? call.called() : call.asker();
-            meet(receiver);
-            tell(receiver, states.describe(call.instrument(), 0).with(call));
+            if (receiver >= 1 && receiver <= Addressees.MAX_GROUP) {
+                meet(receiver);
+                tell(receiver, states.describe(call.instrument(), 0).with(call));
+            }
         } else if (directive instanceof Directive.Protect protect) {
             pull.protect(protect);
             silences.onBlock(omsGroup, true);

@@ -1,9 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import io.kestrel.testkit.KnownBug;
-import io.kestrel.protocol.Outcome;
-import io.kestrel.protocol.TimeInForce;
-import java.util.function.Consumer;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,13 +7,17 @@ import io.kestrel.client.TraderOptions;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TimeInForce;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 public class SlicedEntryTest {
@@ -63,10 +63,13 @@ public class SlicedEntryTest {
         TradingFloor floor = new TradingFloor();
         Seat seller = sellerBesideCachedSums(floor);
 
-        KnownBug.expectFailure("spine-5", "results-1", () -> assertPublishesEarly(floor, seller, seat -> {
-            sell(seat, ORDERS + 1, TimeInForce.FOK);
-            sell(seat, ORDERS, TimeInForce.IOC);
-        }));
+        KnownBug.expectFailure(
+                "spine-5",
+                "results-1",
+                () -> assertPublishesEarly(floor, seller, seat -> {
+                    sell(seat, ORDERS + 1, TimeInForce.FOK);
+                    sell(seat, ORDERS, TimeInForce.IOC);
+                }));
     }
 
     private static void sell(Seat seat, int orders, TimeInForce tif) {
@@ -80,7 +83,11 @@ public class SlicedEntryTest {
         Group matching = floor.exchange.group("matching-1");
         var bids = BookCall.CODEC.encode(new BookCall.GetLevels(1, true, 0));
         for (SimReplica follower : matching.others(floor.exchange.awaitLeader(matching))) {
-            floor.await("it has the sums", () -> !BookCall.Page.CODEC.decode(follower.machine().onQuery(bids)).more());
+            floor.await(
+                    "it has the sums",
+                    () -> !BookCall.Page.CODEC
+                            .decode(follower.machine().onQuery(bids))
+                            .more());
         }
         return floor.logOn(TradingFloor.FIRST_ACCOUNT + 1, TradingFloor.WATCHED);
     }
