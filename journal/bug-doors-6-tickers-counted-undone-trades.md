@@ -14,6 +14,16 @@
 
 **Cost.** After each lossy restore, trades, candles and tickers fail until the record has been read again.
 
-**Limit.** A group that is restored with older rules, or from nothing, notes its loss when rules 6 start (`LostResultsTest`). If it has settled a result by then, as after a restore by 0.5.0, nothing knows any more where the backup ended.
+**Open.** A group that is restored with older rules, or from nothing, notes its loss when rules 6 start. If it has settled a result by then, as after a restore by 0.5.0, it no longer knows where the backup ended.
+`LostResultsTest.soDoesOneThatHasSettledAResultSince` is expected to fail. These traces of that point were weighed by reading the code, and none was built:
+
+| Trace | Why it does not give the last result that was kept |
+| --- | --- |
+| The opening after the restore | It counts the lost results as settled |
+| The opening's balances, against a replay of the ledger | Trades that cancel out give several points with the same balances |
+| Matching's sequences, which keep their low bits in a new generation | A trade has no sequence. The record of requests has both numbers, but only for requests, and the restore's halt and the resume take the first sequences |
+| Where the record's new life starts | That is an ID, and the rows of the part that was open at the backup have none |
+
+The sequences would narrow the doubt to a few requests. But an answer must be exact or an error, and an error would take away all history from before the restore.
 
 **Test.** `ApiTest.theMarketsHistoryForgetsTheTradesAndBustsThatARestoreUndid`.

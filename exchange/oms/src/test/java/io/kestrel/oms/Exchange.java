@@ -138,6 +138,12 @@ public final class Exchange {
         return matchingStreams.computeIfAbsent(stream, unused -> new TestStream());
     }
 
+    /** As a restore does. */
+    void leapResults(int matchingGroup, long id) {
+        output(Streams.results(matchingGroup)).restartAfter(id);
+        groups.forEach(oms -> delivered.put(Streams.results(matchingGroup) + " to " + oms.group, id));
+    }
+
     /** As a forced admission does, once all that was delivered is trimmed. Returns false, having changed nothing, if matching objects. */
     boolean force(TestOms survivor) {
         List<LostExchange> lost = new ArrayList<>();

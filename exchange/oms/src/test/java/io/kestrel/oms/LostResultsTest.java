@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Generations;
@@ -18,5 +19,23 @@ class LostResultsTest {
 
         assertThat(oms.query(new OmsCall.GetVenue(), OmsReply.Venue.class).lostResults())
                 .containsExactly(new OmsReply.LostResults(2, 0, Generations.start(2)));
+    }
+
+    @Test
+    void soDoesOneThatHasSettledAResultSince() {
+        Exchange exchange = Exchange.underRules(5, 1, 1, 1);
+        TestOms oms = exchange.groupOf(1);
+        TradingDesk trader = exchange.fundedDesk(1, 100, 0);
+        trader.cancel(trader.buy(1, 1, 1));
+        exchange.drain();
+        exchange.leapResults(1, Generations.start(2));
+        trader.cancel(trader.buy(1, 1, 1));
+        exchange.drain();
+        assertThat(trader.openOrders()).isEmpty();
+
+        exchange.startRules(6);
+
+        KnownBug.expectFailure("doors-6", "could not find", () -> assertThat(oms.venue().lostResults())
+                .containsExactly(new OmsReply.LostResults(1, 1, Generations.start(2))));
     }
 }
