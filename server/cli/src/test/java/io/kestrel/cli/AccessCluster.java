@@ -39,9 +39,13 @@ final class AccessCluster implements AutoCloseable {
     }
 
     AccessCluster(Path dir, Layout layout) throws IOException {
+        this(dir, layout, 2);
+    }
+
+    AccessCluster(Path dir, Layout layout, int gateways) throws IOException {
         processes = new TestCluster(dir);
         cluster = Cluster.create(
-                dir, layout.port(processes.port()).instruments(4).accounts(20).gateways(2));
+                dir, layout.port(processes.port()).instruments(4).accounts(20).gateways(gateways));
         cluster.up();
         cluster.venue().list(new Instrument(DECIMAL, "DEC/USD", "0.05", "0.1", 1, DECIMAL, DOLLARS));
         List<OmsChange.Movement> deposits = new ArrayList<>();

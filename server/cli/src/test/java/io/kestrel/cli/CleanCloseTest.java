@@ -19,6 +19,11 @@ import org.junit.jupiter.api.Test;
 class CleanCloseTest extends SharedVenue {
     private static final int BURST = 3_000;
 
+    @Override
+    int gateways() {
+        return 1;
+    }
+
     @Test
     void aCloseFrameIsAnsweredAfterEveryRequestBeforeIt() throws IOException {
         try (BurstSocket socket = burstAndCancel(1)) {

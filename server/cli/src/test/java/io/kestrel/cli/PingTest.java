@@ -19,6 +19,11 @@ class PingTest extends SharedVenue {
     /** More than the kernel's buffers hold at both ends. */
     private static final int FLOOD_BYTES = 96 << 20;
 
+    @Override
+    int gateways() {
+        return 1;
+    }
+
     @Test
     void aClientWithNoKeyThatFloodsIsClosed() throws IOException {
         try (BurstSocket socket = new BurstSocket(venue.cluster.config().node("gateway-1"))) {

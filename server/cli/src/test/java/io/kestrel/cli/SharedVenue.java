@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.operations.Layout;
 import io.kestrel.platform.real.Keys;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -17,7 +18,12 @@ abstract class SharedVenue {
 
     @BeforeAll
     final void start(@TempDir Path dir) throws IOException {
-        venue = new AccessCluster(dir);
+        venue = new AccessCluster(dir, new Layout(), gateways());
+    }
+
+    /** On a busy host, one of two may send its traders to the other. A class whose clients do not reconnect should have one. */
+    int gateways() {
+        return 2;
     }
 
     @AfterAll
