@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -73,6 +74,8 @@ class ApiTest {
             test.ok("bust --trade " + busted);
             String kept = tradeAt(cluster, 2, 100);
             test.ok("backup --to " + dir.resolve("backup"));
+            Path file = dir.resolve("cluster/cluster.toml");
+            String outdated = Files.readString(file);
             tradeAt(cluster, 3, 777);
             test.ok("bust --trade " + kept);
             awaitPrices(api, "777");
@@ -82,7 +85,16 @@ class ApiTest {
             test.ok("up");
             test.ok("resume");
             try (Cluster restored = test.open()) {
+                // The API's host has missed the new file.
+                test.ok("stop api-1");
+                String current = Files.readString(file);
+                Files.writeString(file, outdated);
+                test.ok("start api-1");
                 tradeAt(restored, 3, 200);
+                awaitPrices(api, "100", "200");
+                test.ok("stop api-1");
+                Files.writeString(file, current);
+                test.ok("start api-1");
             }
 
             awaitPrices(api, "100", "200");
