@@ -12,6 +12,9 @@
 
 **What failed.** At first the API's own key could not ask about a bust, so all three calls failed. It may now, since it reads every bust in the ledgers anyway.
 
+**A second case.** A model that read the fix saw that the API asked only if its own cluster file named a later generation than the first. On real processes, one with the file from before the restore counted the trade at 777 again.
+It now takes the generation from order management, at the cost of one more query to each group in each round. The test below starts the API with either file.
+
 **Cost.** After each lossy restore, trades, candles and tickers fail until the record has been read again.
 
 **Open.** A group that is restored with older rules, or from nothing, notes its loss when rules 6 start. If it has settled a result by then, as after a restore by 0.5.0, it no longer knows where the backup ended.

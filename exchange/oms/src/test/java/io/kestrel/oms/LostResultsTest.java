@@ -1,11 +1,11 @@
 package io.kestrel.oms;
 
-import io.kestrel.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class LostResultsTest {
@@ -35,7 +35,10 @@ class LostResultsTest {
 
         exchange.startRules(6);
 
-        KnownBug.expectFailure("doors-6", "could not find", () -> assertThat(oms.venue().lostResults())
-                .containsExactly(new OmsReply.LostResults(1, 1, Generations.start(2))));
+        KnownBug.expectFailure(
+                "doors-6",
+                "could not find",
+                () -> assertThat(oms.venue().lostResults())
+                        .containsExactly(new OmsReply.LostResults(1, 1, Generations.start(2))));
     }
 }

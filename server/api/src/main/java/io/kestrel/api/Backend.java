@@ -16,6 +16,7 @@ import io.kestrel.operations.Venue;
 import io.kestrel.operations.venue.DayCloser;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
@@ -46,6 +47,9 @@ final class Backend {
 
     /** A ledger lets one key have 16 calls waiting. */
     private final Semaphore ledgerCalls = new Semaphore(12, true);
+
+    /** As of the latest {@link #undone}. This host's file may be from before a restore. */
+    private volatile int venuesGeneration;
 
     Backend(Cluster cluster) {
         this.cluster = cluster;
@@ -98,7 +102,8 @@ final class Backend {
 
     /** Whether the rows with a generation's result IDs and this instrument's number are its own. */
     boolean isSameIn(int generation, Instrument today) {
-        return generation >= cluster.config().generation() || pastListings.get().isSameIn(generation, today);
+        return generation >= Math.max(venuesGeneration, cluster.config().generation())
+                || pastListings.get().isSameIn(generation, today);
     }
 
     /** What a row's instrument was. One that is still listed has today's symbol. */
@@ -145,13 +150,14 @@ final class Backend {
     }
 
     Undone undone() {
-        if (cluster.config().generation() == 1) {
+        List<OmsReply.Venue> groups =
+                venue.groups().stream().map(OmsClient::venue).toList();
+        venuesGeneration = Generations.of(groups.get(0).lastReportId());
+        if (venuesGeneration == 1) {
             return Undone.NOTHING;
         }
         return new Undone(
-                venue.groups().stream()
-                        .map(group -> group.venue().lostResults())
-                        .toList(),
+                groups.stream().map(OmsReply.Venue::lostResults).toList(),
                 bust -> venue.groups()
                         .get(bust.buyer().omsGroup() - 1)
                         .query(new OmsCall.GetBust(bust.id()), OmsReply.BustStatus.class)

@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +16,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,17 +89,26 @@ class ApiTest {
                 test.ok("stop api-1");
                 String current = Files.readString(file);
                 Files.writeString(file, outdated);
-                test.ok("start api-1");
+                startApi(test, api);
                 tradeAt(restored, 3, 200);
                 awaitPrices(api, "100", "200");
                 test.ok("stop api-1");
                 Files.writeString(file, current);
-                test.ok("start api-1");
+                startApi(test, api);
             }
 
             awaitPrices(api, "100", "200");
             assertThat(api.get("tickers?symbol=I1", 1).get().body()).contains("\"count\":2", "\"value\":\"300\"");
         }
+    }
+
+    private static void startApi(TestCluster test, TestApi api) throws IOException {
+        test.ok("start api-1");
+        Await.until(
+                TestCluster.PATIENCE,
+                () -> api.get("assets", 1)
+                        .handle((answer, failure) -> failure == null)
+                        .join());
     }
 
     /** Returns the trade's ID. */

@@ -1,12 +1,10 @@
 package io.kestrel.cli;
 
-import java.util.function.Supplier;
-import quickfix.Group;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import static io.kestrel.cli.StockInitiator.field;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.operations.Cluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,9 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import quickfix.Group;
 import quickfix.Message;
 
 /** Under a seeded mix of orders and operators' commands, every reader of an account's reports rebuilds what the venue holds. */
@@ -96,7 +96,8 @@ class RebuiltAccountTest {
             assertThat(reports).anyMatch(report -> report.path("fee_asset").asInt() == BASE);
             assertThat(reports)
                     .as("a buy by cash alone that is cut to the greatest quantity")
-                    .anyMatch(report -> is(report, "reduced", report.path("cause").asInt()));
+                    .anyMatch(
+                            report -> is(report, "reduced", report.path("cause").asInt()));
             assertThat(rebuiltFromApi(api)).isEqualTo(venue);
             assertThat(rebuiltFromJson(reports)).isEqualTo(venue);
             try (var watcher = OpenVenueTest.logOn(cluster, OpenVenueTest.watchKey(cluster, 1), ",'last_report':0")) {
@@ -130,14 +131,17 @@ class RebuiltAccountTest {
             case 2 ->
                 order(request) + side + limit + ",'tif':'"
                         + List.of("ioc", "fok", "post").get(random.nextInt(3)) + "'}";
-            case 3 -> order(request) + side + limit + ",'self_trade':'cancel_" + (random.nextBoolean() ? "both" : "oldest") + "'}";
+            case 3 ->
+                order(request) + side + limit + ",'self_trade':'cancel_" + (random.nextBoolean() ? "both" : "oldest")
+                        + "'}";
             case 4 -> change + ",'type':'cancel'}";
             case 5 -> change + ",'type':'reduce','quantity':'1'}";
             case 6, 7 -> change + ",'type':'amend'," + limit + "}";
             case 8, 9 -> change + ",'type':'replace'," + side + limit + "}";
             case 10 -> order(request) + "'side':'buy','market':true,'cash':'" + 1_000 * random.nextInt(1, 9) + "'}";
             case 11 -> order(request) + "'side':'sell','market':true," + lots + ",'stop_price':'" + anyPrice() + "'}";
-            case 12 -> order(request) + side + limit + ",'expires_ms':" + (System.currentTimeMillis() + 3_600_000) + "}";
+            case 12 ->
+                order(request) + side + limit + ",'expires_ms':" + (System.currentTimeMillis() + 3_600_000) + "}";
             case 13 -> random.nextInt(4) == 0 ? "{'type':'cancel_all','request':" + request + "}" : anyRequest(request);
             default -> order(request) + side + limit + "}";
         };
@@ -160,8 +164,8 @@ class RebuiltAccountTest {
     }
 
     /** Returns the last request's number. */
-    private static int sendUntilAccepted(JsonTrader trader, int lastRequest, Supplier<String> terms, List<JsonNode> reports)
-            throws Exception {
+    private static int sendUntilAccepted(
+            JsonTrader trader, int lastRequest, Supplier<String> terms, List<JsonNode> reports) throws Exception {
         int request = lastRequest;
         do {
             trader.send(order(++request) + terms.get() + "}");
@@ -196,7 +200,8 @@ class RebuiltAccountTest {
                 account.add(report, type.equals("fill") ? 1 : -1);
             }
             if (!type.equals("busted")) {
-                account.setOpen(report.path("request").asLong(), report.path("open").asLong());
+                account.setOpen(
+                        report.path("request").asLong(), report.path("open").asLong());
             }
         }
         return account;
@@ -204,7 +209,9 @@ class RebuiltAccountTest {
 
     private static Account rebuiltFromApi(TestApi api) throws Exception {
         Account account = new Account();
-        list(api, "orders", "").forEach(order -> account.setOpen(order.path("order").asLong(), order.path("open").asLong()));
+        list(api, "orders", "")
+                .forEach(order -> account.setOpen(
+                        order.path("order").asLong(), order.path("open").asLong()));
         list(api, "fills", "?limit=1000").forEach(fill -> account.add(fill, 1));
         list(api, "busts", "?limit=1000").forEach(bust -> account.add(bust, -1));
         return account;
@@ -235,7 +242,8 @@ class RebuiltAccountTest {
             account.setOpen(
                     Long.parseLong(field(report, 37).substring("1-".length())), Long.parseLong(field(report, 151)));
             if ("FH".contains(field(report, 150))) {
-                long lots = Long.parseLong(field(report, 32)) * (field(report, 54).equals("1") ? 1 : -1);
+                long lots =
+                        Long.parseLong(field(report, 32)) * (field(report, 54).equals("1") ? 1 : -1);
                 for (Group fee : report.getGroups(136)) {
                     lots -= fee.getString(138).equals("" + BASE) ? fee.getInt(137) : 0;
                 }
@@ -258,9 +266,12 @@ class RebuiltAccountTest {
 
         /** A bust counts -1 times. */
         void add(JsonNode fill, int times) {
-            long lots = fill.path("quantity").asLong() * (fill.path("side").asText().equals("buy") ? 1 : -1);
+            long lots =
+                    fill.path("quantity").asLong() * (fill.path("side").asText().equals("buy") ? 1 : -1);
             // The API puts a sign before the number of an asset that has no symbol.
-            long fee = fill.path("fee_asset").asText().endsWith("" + BASE) ? fill.path("fee").asLong() : 0;
+            long fee = fill.path("fee_asset").asText().endsWith("" + BASE)
+                    ? fill.path("fee").asLong()
+                    : 0;
             buy(fill.path("symbol").asText(), times * (lots - fee));
         }
 
