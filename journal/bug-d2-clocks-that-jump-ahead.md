@@ -23,18 +23,29 @@ And a follower that has seen the return asks for the closing, if none has come w
 Remembered settings made a replay dangerous: the entries of a jump, replayed as late as the jump was wide, look like its return. So a return counts only if the entry agrees with the member's own clock, or keeps pace.
 A file in the data folder was the first plan, but needed the boot's ID, a worker and a full disk's handling.
 
-**Cost.** A comparison in each turn of a node's loop, and a witness's file has 8 KiB instead of 256 bytes. Clocks that start behind, are set, and fall behind again by the same amount without a reboot look like a jump ahead,
-and the entries in between then stay on the day before them.
+**That fix caused a bug**, which a model that checked the changed tests pointed out. Clocks that start behind, are set, and fall behind again by the same amount look like a jump ahead and back. The closing then moved right entries to an earlier day.
+The group's readings are the same in both histories, so it must not decide. Its closing now has the basis `RETURN`, which proves no day. The next reader's closing makes it final, or void if the reader agrees with a setting that the clocks had come back from.
+A statement that depends on a `RETURN` waits for that. This also keeps a return from one false time to another from closing days in advance.
+
+| Not built | Why not |
+| --- | --- |
+| Delete `ClockReturns` | D2 needs one jump, and this case needs three steps of the same size |
+| Close only on a setting that a reader has vouched for | A venue that has printed nothing since its boot would get D2 back |
+| Void the return if the log's time leaps ahead again | An outage as long as the jump would void it too |
+
+**Cost.** A comparison in each turn of a node's loop, and a witness's file has 8 KiB instead of 256 bytes. A closing has one more field under rules 6. Until those start, a return counts as a reader's closing.
 
 **What is left.** In each case, two histories give every process the same readings, and need opposite answers.
 
 | Case | It looks just like | What would tell them apart |
 | --- | --- | --- |
 | Every host of the group has rebooted since before the jump | An outage as long as the jump, after which the clocks fall behind. A closing would then overrule right dates | A reader's clock. So a statement mends it |
+| Slow clocks are set, fall behind again, and the leader's host reboots before the next statement. The entries in between stay on the day before them | A jump ahead and back, and then an outage as long as the jump | Only an operator |
 | A reader whose clock is ahead with the group's closes days to come | Clocks that were slow, or hosts that were suspended, and are now right. The statement must then be given, and may never change | Only an operator |
 
 For the second, refusing closings after any jump until an operator confirms the time would stop statements after every true correction, and needs a new command.
 Letting the return overrule such a closing would change a printed day. Neither was built.
 
-**Test.** `ClockReturnsTest`, and `DailyStatementTest.aClosingAtTheClocksReturnKeepsEntriesOnTheirDayHoweverLateItIsRead`. `aDayThatWrongClocksClosedInAdvanceGetsItsEntries` is expected to fail.
+**Test.** `ClockReturnsTest`, and `DailyStatementTest.aClosingAtTheClocksReturnKeepsEntriesOnTheirDayHoweverLateItIsRead`. `aReturnToSlowClocksIsVoidOnceAReaderAgreesWithTheLaterOnes` shows the second fix.
+`aDayThatWrongClocksClosedInAdvanceGetsItsEntries` and `ClockReturnsTest.soDoesOneAfterAllHaveRebooted` are expected to fail.
 The first case has the very steps of `ClockReturnsTest.aLogThatIsReplayedUnderClocksThatAreBehindClosesNothing`, which demands the opposite.

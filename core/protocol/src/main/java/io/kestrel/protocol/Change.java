@@ -31,6 +31,10 @@ public record Change(
         this(timeMs, afterTradeId, number, event, List.of());
     }
 
+    public boolean isClosing() {
+        return !marks.isEmpty() && marks.get(0) instanceof Closed;
+    }
+
     /** What a statement needs to order a group's entries and to end its days. */
     public sealed interface Mark {}
 
@@ -45,12 +49,23 @@ public record Change(
     @Tag(2)
     public record Settled(int matchingGroup, long resultId) implements Mark {}
 
-    /**
-     * A reader's clock agreed with this change's time, so the days before it are over. It follows a {@link Settled} for
-     * each matching group.
-     */
+    /** Dates well beyond this change's time are false. It follows a {@link Settled} for each matching group. */
     @Tag(3)
-    public record Closed() implements Mark {}
+    public record Closed(@Since(6) Basis basis) implements Mark {
+        public Closed() {
+            this(Basis.READER);
+        }
+    }
+
+    /** Why a closing's time is believed. */
+    public enum Basis {
+        /** A reader's clock agreed with it, so the days before it are over. */
+        READER,
+        /** The clocks jumped ahead and came back. They may instead have been slow before and after, so the next reader's closing decides. */
+        RETURN,
+        /** As {@link #READER}, on the setting that the clocks came back from. So the returns since the last reader's closing are void. */
+        READER_AGAINST_RETURNS
+    }
 
     /** What happened. */
     public sealed interface Event {}

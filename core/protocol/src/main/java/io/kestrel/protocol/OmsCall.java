@@ -149,9 +149,13 @@ public sealed interface OmsCall {
      * OmsReply.DaysClosed}.
      */
     @Tag(60)
-    record CloseDays(long readerTimeMs) implements OmsCall {
+    record CloseDays(long readerTimeMs, @Since(6) Change.Basis basis) implements OmsCall {
         /** The version of the rules that it needs. */
         public static final int RULES = 3;
+
+        public CloseDays(long readerTimeMs) {
+            this(readerTimeMs, Change.Basis.READER);
+        }
     }
 
     /**

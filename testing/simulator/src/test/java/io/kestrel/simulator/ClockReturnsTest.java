@@ -3,10 +3,13 @@ package io.kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Change.Basis;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,10 +81,55 @@ class ClockReturnsTest {
     }
 
     @Test
-    void norDoesItIfOnlyTheProcessesHaveRestarted() {
+    void ifOnlyTheProcessesHaveRestartedAReaderVoidsTheClosingOnceTheClocksAreSet() {
         restartUnderClocksThatAreBehind(SimHost::crash);
-        KnownBug.expectFailure(
-                "D2", "Expecting empty", () -> assertThat(closingsMs()).isEmpty());
+        jump(DAY_MS);
+
+        KnownBug.expectFailure("D2", "[RETURN, READER]", this::assertAReaderVoidsTheReturn);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oms-1", "matching-1"})
+    void soDoesOneAfterSlowClocksWereSetTwiceAndAllHaveRestarted(String first) {
+        setSlowClocksTwice(first, SimHost::crash);
+
+        KnownBug.expectFailure("D2", "[RETURN, READER]", this::assertAReaderVoidsTheReturn);
+    }
+
+    @Test
+    void soDoesOneAfterAllHaveRebooted() {
+        setSlowClocksTwice("oms-1", SimHost::cutPower);
+        KnownBug.expectFailure("D2", "[RETURN, READER]", this::assertAReaderVoidsTheReturn);
+    }
+
+    @Test
+    void aReaderWhoAgreesWithClocksThatHaveComeBackVoidsNothing() {
+        LongStream.of(0, DAY_MS, -DAY_MS, DAY_MS, DAY_MS, -DAY_MS).forEach(this::jump);
+
+        assertThat(basesAfterAReader()).containsExactly(Basis.RETURN, Basis.RETURN, Basis.READER);
+    }
+
+    private void assertAReaderVoidsTheReturn() {
+        assertThat(basesAfterAReader()).containsExactly(Basis.RETURN, Basis.READER_AGAINST_RETURNS);
+    }
+
+    private void setSlowClocksTwice(String first, Consumer<SimHost> stop) {
+        LongStream.of(0, DAY_MS, -DAY_MS).forEach(byMs -> jump(first, byMs));
+        hosts().forEach(stop);
+        hosts().forEach(host -> host.jumpWallClock(DAY_MS));
+        hosts().forEach(SimHost::start);
+        scenario.awaitLeader("oms-1");
+        jump(0);
+    }
+
+    /** Its clock is that of order management. */
+    private List<Basis> basesAfterAReader() {
+        scenario.exchange.operator().closeDays(1, hosts().get(0).epochMillis());
+        scenario.waitSeconds(1);
+        return changes()
+                .flatMap(change -> change.marks().stream())
+                .flatMap(mark -> mark instanceof Change.Closed closed ? Stream.of(closed.basis()) : Stream.empty())
+                .toList();
     }
 
     private void restartUnderClocksThatAreBehind(Consumer<SimHost> stop) {
@@ -175,10 +223,11 @@ class ClockReturnsTest {
         return scenario.exchange.operator().host().epochMillis();
     }
 
+    private Stream<Change> changes() {
+        return scenario.exchange.wiretap().stream("changes-1").decode(Change.CODEC::read).stream();
+    }
+
     private List<Long> closingsMs() {
-        return scenario.exchange.wiretap().stream("changes-1").decode(Change.CODEC::read).stream()
-                .filter(change -> change.marks().contains(new Change.Closed()))
-                .map(Change::timeMs)
-                .toList();
+        return changes().filter(Change::isClosing).map(Change::timeMs).toList();
     }
 }

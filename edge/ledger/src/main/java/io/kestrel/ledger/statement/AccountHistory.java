@@ -178,14 +178,13 @@ public record AccountHistory(
 
         @Override
         public void onTime(long timeMs) {
-            if (stopped
-                    || timeMs
-                            > requireNonNull(outline)
-                                    .latestRightMs(requireNonNull(replay).closings())) {
+            int closings = requireNonNull(replay).closings();
+            boolean overruled = timeMs > requireNonNull(outline).latestRightMs(closings);
+            if (stopped || (overruled && outline.isFinalAfter(closings))) {
                 return;
             }
-            // A closing may yet overrule such a time. Leaving it out means that an entry's minute can only rise.
-            inFuture = timeMs > nowMs + Outline.SKEW_MS;
+            // A closing has yet to judge such a time. Leaving it out means that an entry's minute can only rise.
+            inFuture = overruled || timeMs > nowMs + Outline.SKEW_MS;
             minutesMayRise |= inFuture;
             passedOverLatest &= inFuture;
             minute = inFuture ? minute : Math.max(minute, timeMs / Draft.MINUTE_MS);

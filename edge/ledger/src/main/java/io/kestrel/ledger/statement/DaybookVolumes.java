@@ -227,7 +227,7 @@ public final class DaybookVolumes {
     /** Whether a time this late counts anywhere between two numbers of closings. */
     private synchronized boolean mayBeRight(State now, int fewestClosings, int mostClosings, long timeMs) {
         for (int closings = fewestClosings; closings <= mostClosings; closings++) {
-            if (now.outline.latestRightMs(closings) >= timeMs) {
+            if (!now.outline.isFinalAfter(closings) || now.outline.latestRightMs(closings) >= timeMs) {
                 return true;
             }
         }

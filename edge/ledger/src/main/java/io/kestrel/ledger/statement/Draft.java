@@ -145,7 +145,7 @@ final class Draft {
     /** See {@link Replay#hasPlacedAll}. */
     void add(Change change, DirectBuffer message, boolean placedAll) {
         count++;
-        boolean closes = change.marks().contains(new Change.Closed());
+        boolean closes = change.isClosing();
         boolean landmark = awaitsChange || (awaitsPlacing && placedAll) || closes || concernsAll(change.event());
         if (landmark || change.event() instanceof Change.Transferred) {
             if (landmark) {

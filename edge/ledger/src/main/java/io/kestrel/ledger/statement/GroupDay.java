@@ -42,6 +42,9 @@ final class GroupDay implements Replay.Visitor {
 
     private boolean futureIsClosed;
 
+    /** A date that would move a midnight has been overruled only by the clocks' return. */
+    private boolean undecided;
+
     /** By matching group, a result beyond which the day has no fill. Null until a change has followed the day. */
     private @Nullable Long2LongHashMap lastResults;
 
@@ -96,6 +99,10 @@ final class GroupDay implements Replay.Visitor {
             return "oms-" + outline.group + " has an entry dated " + Instant.ofEpochMilli(futureMs)
                     + ", which is after this machine's time";
         }
+        if (undecided) {
+            return "the time of oms-" + outline.group
+                    + " has gone back across midnight, and no reader has confirmed it";
+        }
         if (!day.isFinished()) {
             return opened ? "" : unposted(day.startMs);
         }
@@ -121,8 +128,13 @@ final class GroupDay implements Replay.Visitor {
 
     @Override
     public void onTime(long timeMs) {
-        boolean closed = replay.closings() < outline.closingsMs.size();
-        if (ended || timeMs > outline.latestRightMs(replay.closings())) {
+        boolean closed = outline.isFinalAfter(replay.closings());
+        if (ended) {
+            return;
+        }
+        if (timeMs > outline.latestRightMs(replay.closings())) {
+            boolean mayBeRight = !closed && (day.isFinished() || timeMs <= day.nowMs + Outline.SKEW_MS);
+            undecided |= mayBeRight && timeMs >= (started ? day.endMs : day.startMs);
             return;
         }
         started |= timeMs >= day.startMs;

@@ -4,6 +4,7 @@ import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +25,12 @@ final class Outline {
     final List<Period> periods = new ArrayList<>();
 
     /** The time of each {@link Change.Closed}, in the stream's order. */
-    final List<Long> closingsMs = new ArrayList<>();
+    private final List<Long> closingsMs = new ArrayList<>();
+
+    private final List<Change.Basis> bases = new ArrayList<>();
+
+    /** How many closings there are through the last one of a reader. */
+    private int finalClosings;
 
     long lastChangeId;
     long lastTradeId;
@@ -39,7 +45,8 @@ final class Outline {
             long namedTradeId,
             List<Change.SettledThrough> settled,
             List<Long> closingsMs,
-            List<Period.Stored> periods) {
+            List<Period.Stored> periods,
+            @Since(6) List<Change.Basis> bases) {
         static final Codec<Stored> CODEC = Codec.of(Stored.class);
     }
 
@@ -53,7 +60,10 @@ final class Outline {
         outline.lastChangeId = stored.lastChangeId;
         outline.namedTradeId = stored.namedTradeId;
         outline.settled = Place.mapOf(stored.settled);
-        outline.closingsMs.addAll(stored.closingsMs);
+        for (int at = 0; at < stored.closingsMs.size(); at++) {
+            outline.addClosing(
+                    stored.closingsMs.get(at), stored.bases.isEmpty() ? Change.Basis.READER : stored.bases.get(at));
+        }
         stored.periods.forEach(period -> outline.periods.add(new Period(group, period)));
         return outline;
     }
@@ -64,7 +74,8 @@ final class Outline {
                 namedTradeId,
                 Place.listOf(settled),
                 closingsMs,
-                periods.stream().map(Period::stored).toList())));
+                periods.stream().map(Period::stored).toList(),
+                bases)));
     }
 
     /**
@@ -107,16 +118,35 @@ final class Outline {
     }
 
     boolean isClosedThrough(long timeMs) {
-        return closingsMs.stream().anyMatch(closedMs -> closedMs >= timeMs);
+        return closingsMs.stream().limit(finalClosings).anyMatch(closedMs -> closedMs >= timeMs);
     }
 
     boolean hasClosedSince(Outline earlier) {
-        return closingsMs.size() > earlier.closingsMs.size();
+        return finalClosings > earlier.finalClosings;
     }
 
-    /** The latest time that counts as right after so many closings: two clocks agreed on the next one. */
+    /** Whether a reader's closing comes after so many, so that {@link #latestRightMs} can no longer change. */
+    boolean isFinalAfter(int closings) {
+        return closings < finalClosings;
+    }
+
+    /** The latest time that counts as right after so many closings. */
     long latestRightMs(int closings) {
-        return closings < closingsMs.size() ? closingsMs.get(closings) + SKEW_MS : Long.MAX_VALUE;
+        long latestMs = Long.MAX_VALUE;
+        for (int at = closings; at < closingsMs.size(); at++) {
+            long ownMs = closingsMs.get(at) + SKEW_MS;
+            latestMs = bases.get(at) == Change.Basis.READER_AGAINST_RETURNS ? ownMs : Math.min(latestMs, ownMs);
+            if (bases.get(at) != Change.Basis.RETURN) {
+                break;
+            }
+        }
+        return latestMs;
+    }
+
+    private void addClosing(long timeMs, Change.Basis basis) {
+        closingsMs.add(timeMs);
+        bases.add(basis);
+        finalClosings = basis == Change.Basis.RETURN ? finalClosings : bases.size();
     }
 
     private void note(long id, Change change) {
@@ -149,8 +179,8 @@ final class Outline {
     }
 
     private void note(Change.Mark mark, long timeMs) {
-        if (mark instanceof Change.Closed) {
-            closingsMs.add(timeMs);
+        if (mark instanceof Change.Closed closed) {
+            addClosing(timeMs, closed.basis());
         } else if (mark instanceof Change.Settled through && through.resultId() != 0) {
             settled.put((long) through.matchingGroup(), through.resultId());
         } else if (mark instanceof Change.MarksBegin && !periods.isEmpty()) {

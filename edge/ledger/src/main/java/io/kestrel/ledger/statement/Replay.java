@@ -352,7 +352,7 @@ final class Replay {
             accounts.apply(change);
         }
         marked |= change.marks().contains(new Change.MarksBegin());
-        closings += change.marks().contains(new Change.Closed()) ? 1 : 0;
+        closings += change.isClosing() ? 1 : 0;
         doneChangeId = id;
         visitor.onChange(change);
     }

@@ -317,7 +317,32 @@ class DailyStatementTest {
     void aClosingAtTheClocksReturnKeepsEntriesOnTheirDayHoweverLateItIsRead() {
         oneGroup();
         transfer(NOON + DAY_MS, "ahead", 100);
-        close(NOON + 1);
+        close(NOON + 1, Change.Basis.RETURN);
+        transfer(NOON + 2, "later", 200);
+
+        assertThat(closedAndRead(MONDAY)).contains("1 USD closing 10003.00");
+    }
+
+    @Test
+    void aReturnToSlowClocksIsVoidOnceAReaderAgreesWithTheLaterOnes() {
+        oneGroup();
+        transfer(NOON + 2 * DAY_MS, "right", 100);
+        close(NOON + DAY_MS, Change.Basis.RETURN);
+        nowMs = NOON + 4 * DAY_MS;
+        assertThatThrownBy(this::monday).hasMessageContaining("no reader has confirmed it");
+
+        close(nowMs, Change.Basis.READER_AGAINST_RETURNS);
+
+        assertThat(monday()).contains("1 USD closing 10000.00");
+        assertThat(closedAndRead(MONDAY.plusDays(2))).contains("1 USD opening 10000.00", "1 USD closing 10001.00");
+    }
+
+    @Test
+    void aReturnToATimeThatIsStillAheadClosesNoDay() {
+        oneGroup();
+        transfer(NOON + 2 * DAY_MS, "far ahead", 100);
+        close(NOON + DAY_MS, Change.Basis.RETURN);
+        close(NOON + 1, Change.Basis.RETURN);
         transfer(NOON + 2, "later", 200);
 
         assertThat(closedAndRead(MONDAY)).contains("1 USD closing 10003.00");
@@ -638,6 +663,10 @@ class DailyStatementTest {
 
     /** Every group has settled every trade, and takes up the third rules if it has not. */
     private void close(long timeMs) {
+        close(timeMs, Change.Basis.READER);
+    }
+
+    private void close(long timeMs, Change.Basis basis) {
         long resultId = trades.stream()
                 .flatMap(List::stream)
                 .mapToLong(trade -> trade.resultId)
@@ -649,7 +678,7 @@ class DailyStatementTest {
                     .noneMatch(change -> change.marks().contains(new Change.MarksBegin()))) {
                 mark(group, timeMs, new Change.MarksBegin());
             }
-            mark(group, timeMs, new Change.Closed());
+            mark(group, timeMs, new Change.Closed(basis));
         }
     }
 

@@ -51,6 +51,9 @@ public final class ChangeWriter {
         markMakerFills(timeMs);
         // Without marks the bytes are those of the second rules, whose listings have a second section.
         int version = marks.isEmpty() ? 2 : 3;
+        if (version == 3 && marks.get(0) instanceof Change.Closed closed && closed.basis() != Change.Basis.READER) {
+            version = 6;
+        }
         if (event instanceof Change.Transferred moved && !moved.reversal().isEmpty()) {
             version = moved.reversal().get(0).bust().auction() ? 6 : 5;
         }
@@ -62,8 +65,12 @@ public final class ChangeWriter {
     void mark(long timeMs, Change.Mark mark) {
         String action = mark instanceof Change.Settled settled
                 ? "settled " + Streams.results(settled.matchingGroup()) + " through " + settled.resultId()
-                : mark instanceof Change.Closed ? "closed the days so far" : "began marks";
+                : mark instanceof Change.Closed closed ? actionOf(closed) : "began marks";
         write(timeMs, 0, new Change.Operated("oms", action), List.of(mark));
+    }
+
+    private static String actionOf(Change.Closed closed) {
+        return closed.basis() == Change.Basis.RETURN ? "saw the clocks come back" : "closed the days so far";
     }
 
     /** The maker's side of a fill has been settled, and another group publishes the trade. Only under the third rules. */

@@ -23,12 +23,16 @@ public final class Closings {
     /** Every midnight is a whole second, so one closing a second serves all readers, and none can fill the stream. */
     private final LongArray lastSecond;
 
+    /** Whether the last closing was for a return, so that a reader's must follow even in the same second. */
+    private final LongArray awaitsReader;
+
     /** {@code settledThrough} gives the last result that has been applied of a matching group. */
     public Closings(OmsState state, ChangeWriter changes, IntToLongFunction settledThrough) {
         venue = state.venue;
         this.changes = changes;
         this.settledThrough = settledThrough;
         lastSecond = state.sinceRules3.array(1);
+        awaitsReader = state.sinceRules6.array(1);
     }
 
     /** The third rules start in a group that has already written its opening. */
@@ -45,10 +49,15 @@ public final class Closings {
         if (venue.pressure(0) == Pressure.FULL) {
             return new OmsReply.Failed("its streams are at their disk budget");
         }
-        if (lastSecond.get(0) != timeMs / 1_000) {
+        Change.Basis basis = venue.hasRules6() ? call.basis() : Change.Basis.READER;
+        long isReturn = basis == Change.Basis.RETURN ? 1 : 0;
+        if (lastSecond.get(0) != timeMs / 1_000 || awaitsReader.get(0) > isReturn) {
+            if (awaitsReader.get(0) != isReturn) {
+                awaitsReader.set(0, isReturn);
+            }
             lastSecond.set(0, timeMs / 1_000);
             markSettled(timeMs);
-            changes.mark(timeMs, new Change.Closed());
+            changes.mark(timeMs, new Change.Closed(basis));
         }
         return changes.ends();
     }

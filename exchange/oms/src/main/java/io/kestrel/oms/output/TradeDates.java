@@ -9,6 +9,7 @@ public final class TradeDates {
     private long agreedMs;
     private long aheadSequence;
     private long aheadMs;
+    private long aheadByMs;
 
     /** The end of the last receipt whose time was this group's too. */
     public long agreedSequence() {
@@ -30,10 +31,15 @@ public final class TradeDates {
         return aheadMs;
     }
 
+    public long aheadByMs() {
+        return aheadByMs;
+    }
+
     public void onFill(long sequence, long theirMs, long ownMs) {
         if (theirMs - ownMs > Closings.MAX_SKEW_MS) {
             aheadSequence = sequence;
             aheadMs = ownMs;
+            aheadByMs = theirMs - ownMs;
         }
     }
 

@@ -5,6 +5,7 @@ import io.kestrel.node.common.CommonParts;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.oms.output.Closings;
 import io.kestrel.oms.output.TradeDates;
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Pressure;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Has the group write a closing as soon as its time has jumped ahead and come back. That overrules the false dates, so that their
  * entries stay on their own day. The record alone cannot tell this from clocks that fall behind, but a member's steady clock can.
  * Trades carry matching's time, so the same goes for a matching group that leaves this group's setting for a later one and returns.
+ * Slow clocks that are set and fall behind again look the same, so the next reader's closing can make such a one void.
  * Every member watches, and asks for the closing if the leader does not. See journal/bug-d2-clocks-that-jump-ahead.md.
  */
 final class ClockReturns implements Caller.Answer {
@@ -34,6 +36,9 @@ final class ClockReturns implements Caller.Answer {
 
     /** Each is the group's time less the steady clock's. They are in the order in which they came, and the last is in force. */
     private final LongArrayList settingsMs = new LongArrayList();
+
+    /** Those that the time has come back from, and which are later than where it last came back to. */
+    private final List<Long> leftSettingsMs = new ArrayList<>();
 
     private final Map<Integer, Matching> matching = new TreeMap<>();
 
@@ -70,6 +75,7 @@ final class ClockReturns implements Caller.Answer {
         comparedNs = askedNs;
         notes = ClockNotes.in(node.scratchpad());
         settingsMs.addAll(notes.settingsMs());
+        leftSettingsMs.addAll(notes.leftSettingsMs());
         closingIsDue = notes.closingIsDue();
         for (ClockNotes.Matching noted : notes.matching()) {
             var other = new Matching();
@@ -110,6 +116,22 @@ final class ClockReturns implements Caller.Answer {
         }
     }
 
+    /** On the leader, what a reader's request enters the log as. The group refuses it unless their clocks agree. */
+    OmsCall.CloseDays ofReader(long readerTimeMs) {
+        long settingMs = readerTimeMs - node.platform().nanoTime() / 1_000_000;
+        boolean wasLeft = leftSettingsMs.stream().anyMatch(leftMs -> isSame(leftMs, settingMs));
+        return new OmsCall.CloseDays(readerTimeMs, wasLeft ? Change.Basis.READER_AGAINST_RETURNS : Change.Basis.READER);
+    }
+
+    private void onReturn(List<Long> fromSettingsMs, long toSettingMs) {
+        closingIsDue = true;
+        fromSettingsMs.forEach(settingMs -> leftSettingsMs.add(ClockNotes.rounded(settingMs)));
+        leftSettingsMs.removeIf(leftMs -> leftMs < toSettingMs || isSame(leftMs, toSettingMs));
+        leftSettingsMs
+                .subList(0, Math.max(0, leftSettingsMs.size() - MOST_SETTINGS))
+                .clear();
+    }
+
     private boolean hasClosed(OmsMachine oms, long timeMs) {
         return oms.rules().started() >= OmsCall.CloseDays.RULES
                 && oms.lastClosingMs() >= dueMs
@@ -118,7 +140,7 @@ final class ClockReturns implements Caller.Answer {
 
     /** The group refuses it if its time has left that setting again. */
     private void askToClose(long timeMs, boolean leading) {
-        DirectBuffer call = OmsCall.CODEC.encode(new OmsCall.CloseDays(timeMs));
+        DirectBuffer call = OmsCall.CODEC.encode(new OmsCall.CloseDays(timeMs, Change.Basis.RETURN));
         if (leading) {
             node.call(call, this::onReply);
             return;
@@ -144,7 +166,11 @@ final class ClockReturns implements Caller.Answer {
         List<ClockNotes.Matching> others = new ArrayList<>();
         matching.forEach((group, other) -> others.add(new ClockNotes.Matching(
                 group, ClockNotes.rounded(other.sharedSettingMs), other.aheadSequence, other.doneSequence)));
-        var now = new ClockNotes(settingsMs.stream().map(ClockNotes::rounded).toList(), others, closingIsDue);
+        var now = new ClockNotes(
+                settingsMs.stream().map(ClockNotes::rounded).toList(),
+                others,
+                closingIsDue,
+                List.copyOf(leftSettingsMs));
         if (!now.equals(notes)) {
             notes = now;
             now.writeTo(node.scratchpad());
@@ -171,7 +197,7 @@ final class ClockReturns implements Caller.Answer {
                 return true;
             }
             if (isSame(other.sharedSettingMs, settingInForceMs())) {
-                closingIsDue = true;
+                onReturn(List.of(settingInForceMs() + dates.aheadByMs()), settingInForceMs());
                 dueMs = dates.aheadSequence() == other.aheadSequence ? dates.aheadMs() + 1 : Long.MAX_VALUE;
             }
             other.doneSequence = other.aheadSequence;
@@ -230,7 +256,7 @@ final class ClockReturns implements Caller.Answer {
             closingIsDue = false;
         } else if (at >= 0 && (keepsPace || isSame(timeMs, node.platform().epochMillis()))) {
             if (isBack) {
-                closingIsDue = true;
+                onReturn(settingsMs.subList(at + 1, settingsMs.size()), settingMs);
                 dueMs = timeMs - timeMs % 1_000;
                 // They may have jumped with this group, and have yet to return.
                 matching.values().forEach(other -> other.sharedSettingMs = settingMs);
