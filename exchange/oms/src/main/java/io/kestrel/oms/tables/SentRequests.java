@@ -202,8 +202,9 @@ public final class SentRequests {
 
     /** A copy still waits after another group has answered its request. */
     private boolean isUnanswered(int entry) {
-        long slot = entries.get(entry + SLOT);
-        return (slot & IS_PART) == 0 || partsLeft.find((int) slot, entries.get(entry + NUMBER)) != Pool.NONE;
+        int slot = (int) entries.get(entry + SLOT);
+        return (entries.get(entry + SLOT) & IS_PART) == 0
+                || partsLeft.find(slot, entries.get(entry + NUMBER)) != Pool.NONE;
     }
 
     /** How long the run of the oldest waiting entries is, given that at least {@code limit} wait. */
