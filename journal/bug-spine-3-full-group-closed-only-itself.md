@@ -6,7 +6,7 @@
 
 **Cause.** Matching heard each group's pressure with the tail of its receipts, and passed none of it on.
 
-**Fix.** While one group has any pressure, matching's leader tells the others to take only cancels. No message or rule changes.
+**Fix.** While one group has any pressure, matching's leader tells the others to take only cancels.
 
 | Not built | Why not |
 | --- | --- |
@@ -14,6 +14,6 @@
 | Pass on refusal of everything too | The others' cancels take none of the full group's room |
 | Keep it until the group says otherwise | A group that dies full would close the venue for as long as it is lost. It is forgotten after the 15 s that pull its quotes |
 
-**Cost.** One group's full disks now stop new orders in all. Matching's leader looks at its routes every 10 ms. As with the bus's pressure, a new leader passes it on only once it has heard it.
+**Cost.** One group's full disks now stop new orders in all. Matching's leader looks at its routes every 10 ms. A new leader at first [forgot it](bug-ribs-1-new-leader-forgot-a-full-group.md).
 
 **Test.** `FullGroupTest`.

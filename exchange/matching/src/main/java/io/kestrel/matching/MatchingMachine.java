@@ -76,6 +76,9 @@ public final class MatchingMachine implements Machine {
     /** By order-management group, whether a {@link MatchingCall.Meet} has named it. */
     private final LongArray met;
 
+    /** By order-management group, whether the last {@link MatchingCall.ShortOfRoom} named it. */
+    private final LongArray shortOfRoom;
+
     private final Pull pull;
     private final Addresser addresser;
     private final Ticker ticker;
@@ -116,6 +119,7 @@ public final class MatchingMachine implements Machine {
         ticker = new Ticker(memory, queues, ruleBook, results, () -> outboxes.named(Streams.book(group)));
         matcher = new Matcher(memory, batch, queues, ruleBook, ticker, states, addresser::write, this::onTriggered);
         pull = new Pull(sinceRules5, queues, addresser);
+        shortOfRoom = memory.since(LAYOUT_OF_RULES_6).array(Addressees.MAX_GROUP + 1);
     }
 
     @Override
@@ -394,6 +398,13 @@ public final class MatchingMachine implements Machine {
         return true;
     }
 
+    public List<Integer> groupsShortOfRoom() {
+        return IntStream.rangeClosed(1, Addressees.MAX_GROUP)
+                .filter(other -> shortOfRoom.get(other) != 0)
+                .boxed()
+                .toList();
+    }
+
     /** The order-management groups whose {@link MatchingCall.Silence} the leader must log. */
     public List<Integer> watchedGroups() {
         return silences.watched();
@@ -430,6 +441,13 @@ public final class MatchingMachine implements Machine {
             int other = ((MatchingCall.Meet) MatchingCall.CODEC.decode(body)).omsGroup();
             entryTimeMs = timeMs;
             meet(other);
+            return new UnsafeBuffer(new byte[0]);
+        }
+        if (Codec.isOfKind(body, MatchingCall.ShortOfRoom.class)) {
+            var call = (MatchingCall.ShortOfRoom) MatchingCall.CODEC.decode(body);
+            for (int other = 1; other <= Addressees.MAX_GROUP; other++) {
+                shortOfRoom.set(other, call.omsGroups().contains(other) ? 1 : 0);
+            }
             return new UnsafeBuffer(new byte[0]);
         }
         if (Codec.isOfKind(body, MatchingCall.TellTime.class)) {

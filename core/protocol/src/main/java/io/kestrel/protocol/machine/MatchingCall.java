@@ -30,4 +30,8 @@ public sealed interface MatchingCall {
     /** This order-management group takes the log's time for later than it is, or else for earlier. Only under the sixth rules. */
     @Tag(126)
     record TellTime(int omsGroup, boolean overestimated) implements MatchingCall {}
+
+    /** These order-management groups, and no others, are short of room. It is for the next leader. Only under the sixth rules. */
+    @Tag(127)
+    record ShortOfRoom(List<Integer> omsGroups) implements MatchingCall {}
 }

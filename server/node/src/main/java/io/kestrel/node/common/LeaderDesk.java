@@ -22,7 +22,6 @@ import io.kestrel.stream.apply.MachineAdapter;
 import io.kestrel.stream.apply.Proposer;
 import io.kestrel.stream.serve.ResultRelay;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -49,7 +48,6 @@ public final class LeaderDesk {
     private final Set<String> ownStreams = new HashSet<>();
 
     private Pressure pressure = Pressure.NONE;
-    private List<Integer> sendersShortOfRoom = List.of();
     private long nextPressureNs;
 
     public LeaderDesk(CommonParts node, Program program) {
@@ -68,7 +66,6 @@ public final class LeaderDesk {
         if (nowNs - nextPressureNs >= 0) {
             nextPressureNs = nowNs + 10_000_000;
             pressure = pressures.overall();
-            sendersShortOfRoom = pressures.sendersShortOfRoom(nowNs);
         }
         confirmations.poll(nowNs);
         program.releaseAnswers(nowNs);
@@ -308,13 +305,7 @@ public final class LeaderDesk {
                 stream, attempt, tail, adapter.machine().consumedId(stream, tail.id()), pressureOn(stream));
     }
 
-    /** New orders would trade with those of a group that has no room for the fills, and whose traders may be unable to cancel. */
     private Pressure pressureOn(String stream) {
-        for (int i = 0; i < sendersShortOfRoom.size(); i++) {
-            if (sendersShortOfRoom.get(i) != Streams.source(stream)) {
-                return pressure.worse(Pressure.CANCEL_ONLY);
-            }
-        }
-        return pressure;
+        return program.wantsOnlyCancels(stream) ? pressure.worse(Pressure.CANCEL_ONLY) : pressure;
     }
 }

@@ -63,6 +63,11 @@ public interface Program extends Routes.Router {
     /** Keeps traders' requests out of the log for a time. */
     default void holdInput(int millis) {}
 
+    /** Whether a stream's sender must take no new orders, however much room this group has. */
+    default boolean wantsOnlyCancels(String stream) {
+        return false;
+    }
+
     default void onReceiptsProposed(String stream, long lastSequence) {}
 
     /** After a forced admission, for a machine that has its own list of revoked keys. */

@@ -18,10 +18,12 @@ public final class MatchingProgram implements Program {
     private final CommonParts node;
     private final SilenceWatch silences;
     private final TimeWatch times;
+    private final RoomWatch room;
 
     public MatchingProgram(CommonParts node) {
         this.node = node;
         times = new TimeWatch(node);
+        room = new RoomWatch(node);
         silences = new SilenceWatch(node.group(), node.replica(), node.proposer());
     }
 
@@ -62,12 +64,19 @@ public final class MatchingProgram implements Program {
     public void onLeadChanged() {
         silences.onLeadChanged();
         times.onLeadChanged();
+        room.onLeadChanged();
+    }
+
+    @Override
+    public boolean wantsOnlyCancels(String stream) {
+        return room.isAnyOtherShort(stream);
     }
 
     @Override
     public void lookAtMachine(long nowNs, boolean leading) {
+        MatchingMachine matching = (MatchingMachine) node.adapter().machine();
+        room.poll(matching, nowNs, leading);
         if (leading) {
-            MatchingMachine matching = (MatchingMachine) node.adapter().machine();
             silences.poll(matching, nowNs);
             times.poll(matching, nowNs);
         }

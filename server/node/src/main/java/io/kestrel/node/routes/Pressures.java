@@ -2,7 +2,6 @@ package io.kestrel.node.routes;
 
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Streams;
-import io.kestrel.protocol.machine.MatchingCall;
 import io.kestrel.replication.raft.Handovers;
 import io.kestrel.stream.buffer.Buffers;
 import java.util.ArrayList;
@@ -61,11 +60,10 @@ public final class Pressures {
     }
 
     /**
-     * At matching, the order-management groups that are short of room. They are no part of {@link #overall}, which would only tell a
-     * group its own pressure late. One that counts as lost closes nothing.
+     * At matching, the order-management groups that are short of room, and have said so since then. They are no part of {@link #overall}, which would only tell a
+     * group its own pressure late.
      */
-    public List<Integer> sendersShortOfRoom(long nowNs) {
-        long sinceNs = nowNs - MatchingCall.Silence.LIMIT_MS * 1_000_000;
+    public List<Integer> sendersShortOfRoom(long sinceNs) {
         List<Integer> groups = new ArrayList<>();
         for (Route route : routes.all()) {
             if (isOfReceipts(route) && route.hasHeardOfPressureSince(sinceNs)) {

@@ -43,6 +43,15 @@ class FullGroupTest {
         assertThat(buyAfterSeconds(11)).isEqualTo(Outcome.ACCEPTED);
     }
 
+    @Test
+    void aNewLeaderOfMatchingKnowsBeforeItHasHeardTheFullGroup() {
+        full.forEach(SimHost::pause);
+        floor.exchange.awaitLeader(floor.exchange.group("matching-1")).host().crash();
+
+        assertThat(buyAfterSeconds(5)).isEqualTo(Outcome.CANCEL_ONLY);
+        assertThat(buyAfterSeconds(12)).isEqualTo(Outcome.ACCEPTED);
+    }
+
     private Outcome buyAfterSeconds(int seconds) {
         floor.world.runFor(seconds * World.SECONDS);
         buyer.order(1, true, TimeInForce.IOC);
