@@ -20,7 +20,12 @@ It counts only if it is later than the log's, so a sender that has itself return
 `anOrderHasExpiredAlthoughMatchingReturnsWithBothClocksSlow` shows the first as an expected failure.
 
 Wall clocks cannot settle it: slow clocks at matching look just like fast ones at order management. Refusing orders while the two differ would let one wrong clock stop a venue of single replicas.
-One option is left, and has not been built: expire orders by the time of matching's last receipt, run on by order management's steady clocks. It needs a second time in each block, and must not outlive a correction of clocks that were ahead.
+
+Nor can steady clocks. Take that test's run, and add 15 s to both groups' wall clocks and to the expiry. Now both groups were ahead, and matching returns with its clocks set right. The order has not expired, and must trade.
+Every difference between two readings is the same in both runs, so a rule that cancels it in the first cancels it early in the second.
+
+That settles the last option, which was therefore not built: to expire orders by the time of matching's last receipt, run on by order management's steady clocks. If the next receipt ends that time, the order trades a moment later all the same.
+If it lasts, matching with right clocks cancels orders before their expiry, in reports that are dated before it.
 
 ## A late order traded after both groups were set back (cluster-4)
 
