@@ -8,6 +8,8 @@
 
 **Fix.** Under rules 6 a hash of the ID is added. The lack of an ID adds something too, so that a request which earlier rules remembered by its terms alone is still recognised, and no later one passes for such a request.
 
-**Test.** `ClientOrderIdsTest.aRequestWithAnotherIdIsNoResend`.
+At first a cancel's ID counted too. FIX gives it one that no other interface can, so the audit's repeat of a FIX cancel got `other_content`. Only the ID of an order counts now.
+
+**Tests.** `ClientOrderIdsTest.aRequestWithAnotherIdIsNoResend` and `theIdOfACancelIsNoPartOfItsContent`.
 
 **Cost.** A check of the rules for each request, and a multiplication for each character of its ID.

@@ -97,7 +97,9 @@ final class RequestNumbers {
             return 0;
         }
         long hash = ID_MULTIPLIER;
-        for (int at = request.idStart(), end = request.memoStart(batch); at < end; at++) {
+        // Only a request with a price names an order by it.
+        int end = request.hasPrice() != 0 ? request.memoStart(batch) : 0;
+        for (int at = request.idStart(); at < end; at++) {
             hash = Long.rotateLeft((hash ^ batch[at]) * ID_MULTIPLIER, 29);
         }
         return hash;

@@ -224,6 +224,23 @@ class ClientOrderIdsTest {
                 .containsExactly(answer);
     }
 
+    /** FIX gives one to a cancel too, which no other interface can repeat. */
+    @Test
+    void theIdOfACancelIsNoPartOfItsContent() {
+        Request cancel = new Request();
+        cancel.action = Action.CANCEL;
+        cancel.instrument = 1;
+        cancel.target = 1;
+        maker.send(maker.order(1, true, 60, 1));
+        maker.send(named("c", cancel));
+        exchange.drain();
+        maker.resend(named("", cancel));
+
+        assertThat(maker.reports(Kind.RESENT, Kind.MISNUMBERED))
+                .map(report -> report.kind)
+                .containsExactly(Kind.RESENT);
+    }
+
     private long noteBytes() {
         return oms.query(new OmsCall.GetCapacities(), OmsReply.Capacities.class).tables().stream()
                 .filter(use -> use.table() == Capacity.NOTE_BYTES)
