@@ -227,11 +227,12 @@ class ClientOrderIdsTest {
     /** FIX gives one to a cancel too, which no other interface can repeat. */
     @Test
     void theIdOfACancelIsNoPartOfItsContent() {
+        Request order = maker.order(1, true, 60, 1);
         Request cancel = new Request();
+        cancel.account = order.account;
         cancel.action = Action.CANCEL;
         cancel.instrument = 1;
-        cancel.target = 1;
-        maker.send(maker.order(1, true, 60, 1));
+        cancel.target = maker.send(order);
         maker.send(named("c", cancel));
         exchange.drain();
         maker.resend(named("", cancel));
