@@ -1,16 +1,32 @@
-# heart-3: an idle broker's deadline grew by a step of the clocks
+# heart-3: a deadline grew by a step of the clocks
 
-**Fixed, but for half a second after the step.** Found on real processes by a model that tested the core.
+**Fixed, but for a stored FIX request.** Found on real processes by a model that tested the core.
 
 **How it showed.** All clocks were set back by 60 s. Ten seconds later a broker sent an order with 1 s to live, which traded after 6 s. After a step forward, it was refused as `expired` at once.
 
 **Cause.** A gateway learns the log's time only from confirmations. Traders' leases bring two a second, but a broker holds none.
 
-**Fix.** A loop with a broker sends those renewals too.
+**First fix.** A loop with a broker sends those renewals too. That left every order that a gateway took between a step back and its next confirmation, or that it still held.
 
-**Cost.** Two small entries a second for each such loop and group, as with an idle trader.
+**Second fix.** Whoever learns of a step moves the deadlines that it holds (`StepBack`).
 
-**What is left.** An order that a gateway takes between a step back and the next confirmation still gets the longer deadline, whoever sends it. It is late only if it then also waits beyond its true deadline.
-Closing that needs each batch to say which time it went by. It was not tried.
+- Each batch says which time its deadlines go by. If that is 50 ms ahead of the log's, the leader moves them before it logs them. So no state machine changes, and a timely order is not refused.
+- A gateway whose estimate falls moves those in its window, its backlogs and its FIX sessions.
+- A wait in the leader's socket would hide as much of the step. So a batch also has the gateway's monotonic clock, from which the leader works out that wait (`Transit`).
+- Blocks of orders have the same, which closes the rest of [pulse-4](bug-pulse-4-quiet-step-back.md) at matching.
 
-**Tests.** `BrokerSessionsTest.anIdleBrokersDeadlineKeepsItsLengthAfterTheClocksHaveStepped`. `soDoesOneThatIsSentRightAfterAStepBack` is expected to fail.
+| Option, not built | Why not |
+| --- | --- |
+| The state machine counts steps back, and each batch names a count | The log does not show a step that is shorter than the gap between two entries |
+| Count a batch's wait from when the socket was last empty, as gateways do | After any pause of the leader, fresh orders would be refused |
+| Reuse `TraderClock` for that wait | It hardly forgets. If a host's monotonic clock stood still, all its orders would expire for as long as the link lasted |
+
+**Cost.** Two small entries a second for each loop with an idle broker. Up to 16 bytes for each batch and 10 for each block of orders, on the wire only, and a few readings of the clock.
+A deadline in Unix time is moved too if it is in flight, and the record of requests shows the moved one.
+
+**What is left.** A FIX request that was stored and never entered keeps its deadline in the log's time, and the next logon enters it. It is now late if that deadline is beyond a fresh order's.
+That misses a step which equals the firm's absence to within one deadline. Telling those apart needs a clock that never steps and that all gateways share. Rejecting every such request would withdraw the promise that it is entered.
+On a link that has just opened, no earlier message shows how long the first ones waited, so they count as prompt.
+
+**Tests.** `BrokerSessionsTest.soDoesOneThatIsSentRightAfterAStepBack`, which was expected to fail. In the simulator's `DeadlinesTest`, `aStepBackThatTheGatewayHasMissedLengthensNoDeadline` let 998 late orders rest
+without the leader's part and 969 without the gateway's, and `norDoesOneOfMatchingThatOrderManagementHasMissed` fails without matching's. `FixSessionTest` has the FIX cases, of which `alsoIfTheFirmWasAwayForAboutAsLong` is expected to fail.

@@ -9,7 +9,7 @@ Found by a model that tested the fix of [ground-2](bug-ground-2-first-order-canc
 **Fix.** It now corrects both. A notice cannot lower the estimate by itself, since it may have been delayed. So it says that the time is overestimated, and order management asks its usual question.
 Asking after every notice would spend sequence numbers on a busy host with healthy clocks.
 
-**Left.** An order that is sent within about a second of the step, and then waits in the socket of matching's leader.
+That left an order that is sent within about a second of the step, and then waits in the socket of matching's leader. The second fix of [heart-3](bug-heart-3-idle-broker-kept-an-old-time.md) counts that wait.
 
 **Test.** `aStepBackInAQuietMarketLengthensNoLaterDeadline` in the simulator's `DeadlinesTest`.
 

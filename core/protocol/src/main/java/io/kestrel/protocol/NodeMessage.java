@@ -65,6 +65,7 @@ public sealed interface NodeMessage {
      * Answered with {@link Tail} once committed. An empty block only asks for the tail, and skips the log.
      *
      * @param leastTimeMs for orders: the time that their deadlines go by had come this far at the sending. Otherwise zero
+     * @param steadyMs with such a time: the sender's monotonic clock at that moment
      */
     @Tag(37)
     record Append(
@@ -72,9 +73,9 @@ public sealed interface NodeMessage {
             long attempt,
             Epoch epoch,
             Block block,
-            @Since(6) long leastTimeMs) implements NodeMessage {
+            @Since(6) long leastTimeMs, @Since(6) long steadyMs) implements NodeMessage {
         public Append(String stream, long attempt, Epoch epoch, Block block) {
-            this(stream, attempt, epoch, block, 0);
+            this(stream, attempt, epoch, block, 0, 0);
         }
     }
 
@@ -209,10 +210,17 @@ public sealed interface NodeMessage {
     /**
      * A gateway's batch for the leader's log. A link may have {@link #WINDOW_BYTES} of batches that no
      * {@link Submitted} has confirmed. A change of leader drops any number of the last ones.
+     *
+     * @param timeMs the time that its deadlines go by, at the sending. Zero if the gateway knows none
+     * @param steadyMs the gateway's monotonic clock at that moment
      */
     @Tag(48)
-    record Submit(DirectBuffer batch) implements NodeMessage {
+    record Submit(DirectBuffer batch, @Since(6) long timeMs, @Since(6) long steadyMs) implements NodeMessage {
         public static final int WINDOW_BYTES = 512 << 10;
+
+        public Submit(DirectBuffer batch) {
+            this(batch, 0, 0);
+        }
     }
 
     /**

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A receiver that is one of the cluster's own groups: the built-in bus, matching or order management. */
 public final class GroupReceiver implements Receiver, GroupLink.Listener {
+    private final Platform platform;
     private final GroupLink link;
     private final String stream;
     private final long timeoutNs;
@@ -25,6 +26,7 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
 
     public GroupReceiver(Platform platform, List<Member> members, Key key, String stream, long timeoutNs) {
         this.link = new GroupLink(platform, members, key, this);
+        this.platform = platform;
         this.stream = stream;
         this.timeoutNs = timeoutNs;
     }
@@ -40,8 +42,9 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
 
     @Override
     public void append(Block block) {
-        link.send(
-                new NodeMessage.Append(stream, attempt, epoch, block, session == null ? 0 : session.timeMsFor(block)));
+        long timeMs = session == null ? 0 : session.timeMsFor(block);
+        long steadyMs = timeMs > 0 ? Math.floorDiv(platform.nanoTime(), 1_000_000) : 0;
+        link.send(new NodeMessage.Append(stream, attempt, epoch, block, timeMs, steadyMs));
     }
 
     @Override

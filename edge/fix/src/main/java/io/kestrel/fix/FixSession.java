@@ -158,7 +158,13 @@ final class FixSession extends ApplicationAdapter {
         long before = entry.lastRequest();
         store.answer(() -> engine().receive(message, arrivedNs));
         while (!carriedOver.isEmpty() && engine().isLoggedOn()) {
-            outbox.submit(named(carriedOver.remove()), sessionNotes.nextSave());
+            Request request = named(carriedOver.remove());
+            long freshMs = deadlineSince.applyAsLong(arrivedNs);
+            if (freshMs != 0 && request.deadlineMs > freshMs) {
+                // The log's time may have stepped back since it was stored, so its age is not known.
+                request.deadlineMs = 1;
+            }
+            outbox.submit(request, sessionNotes.nextSave());
         }
         if (entry.lastRequest() == before && credit == 0) {
             return false;

@@ -1,5 +1,6 @@
 package io.kestrel.fix;
 
+import java.util.function.LongSupplier;
 import io.kestrel.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -10,7 +11,7 @@ import quickfix.Responder;
  * Holds what a session does to the outside world, messages and requests alike, until a successor would know of it.
  */
 final class HeldOutput implements Responder {
-    private record Held(long save, Request item) {}
+    private record Held(long save, Request item, long steppedBackMs) {}
 
     /** A message, or in its place a resend. */
     private record Outgoing(
@@ -21,6 +22,7 @@ final class HeldOutput implements Responder {
     private final SessionNotes sessionNotes;
     private final ArrayDeque<Outgoing> messages = new ArrayDeque<>();
     private final ArrayDeque<Held> requests = new ArrayDeque<>();
+    private LongSupplier steppedBackMs = () -> 0;
     private long heldBytes;
     private int resends;
     private boolean disconnected;
@@ -30,9 +32,14 @@ final class HeldOutput implements Responder {
         this.sessionNotes = sessionNotes;
     }
 
+    /** See {@link io.kestrel.gateway.session.Session#steppedBackMs}. */
+    void followStepsBack(LongSupplier totalMs) {
+        steppedBackMs = totalMs;
+    }
+
     /** It leaves after this save, and after the requests before it. */
     void submit(Request request, long save) {
-        requests.add(new Held(save, request));
+        requests.add(new Held(save, request, steppedBackMs.getAsLong()));
     }
 
     /** What {@code sender} sends waits only for the messages before it, because a successor would send it too. */
@@ -93,7 +100,11 @@ final class HeldOutput implements Responder {
     boolean releaseRequests(Consumer<Request> toExchange) {
         int before = requests.size();
         while (!requests.isEmpty() && sessionNotes.isSaved(requests.element().save())) {
-            Request request = requests.remove().item();
+            Held held = requests.remove();
+            Request request = held.item;
+            if (request.deadlineMs != 0) {
+                request.deadlineMs = Math.max(1, request.deadlineMs - (steppedBackMs.getAsLong() - held.steppedBackMs));
+            }
             toExchange.accept(request);
             request.memo = null;
         }

@@ -1,5 +1,6 @@
 package io.kestrel.fix;
 
+import io.kestrel.testkit.KnownBug;
 import static io.kestrel.protocol.Report.Kind.ACCEPTED;
 import static io.kestrel.protocol.Report.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -256,6 +257,40 @@ class FixSessionTest {
                 .satisfiesExactly(
                         first -> assertThat(first).isBetween(999_000L, 1_000_000L),
                         resent -> assertThat(resent).isBetween(992_000L, 993_000L));
+    }
+
+    @Test
+    void aStepBackWhileARequestWaitsForItsSaveLengthensNoDeadline() throws Exception {
+        long[] steppedBackMs = {7_000};
+        firm.logOn(RESET).conversation().setDeadlines(sinceNs -> 1_000_000);
+        firm.conversation().outbox.followStepsBack(() -> steppedBackMs[0]);
+        firm.buy("11=a");
+        steppedBackMs[0] += 60_000;
+        firm.read("");
+
+        assertThat(firm.submitted).map(request -> request.deadlineMs).containsExactly(940_000L);
+    }
+
+    @Test
+    void aStoredRequestIsLateAfterAStepBack() throws Exception {
+        assertThat(timeLeftAtTheNextLogon(10_000, 60_000)).isNegative();
+    }
+
+    @Test
+    void alsoIfTheFirmWasAwayForAboutAsLong() throws Exception {
+        long leftMs = timeLeftAtTheNextLogon(61_000, 60_000);
+
+        KnownBug.expectFailure("heart-3", "time left", () -> assertThat(leftMs).as("time left").isNegative());
+    }
+
+    /** Of a request with 5 s to live, which was stored and never applied. */
+    private long timeLeftAtTheNextLogon(long awayMs, long stepBackMs) throws Exception {
+        firm.logOn(RESET).conversation().setDeadlines(sinceNs -> 1_005_000);
+        firm.buy("11=a").read("");
+        long nowMs = 1_000_000 + awayMs - stepBackMs;
+        firm.replay = opened -> opened.setDeadlines(sinceNs -> nowMs + 5_000);
+        firm.logOn("").read("");
+        return firm.submitted.get(0).deadlineMs - nowMs;
     }
 
     @Test

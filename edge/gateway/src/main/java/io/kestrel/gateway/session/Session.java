@@ -164,6 +164,11 @@ public final class Session extends BaseSession {
                 : 0;
     }
 
+    /** A deadline that the port has held must be moved back by as much as this has grown meanwhile. */
+    public long steppedBackMs() {
+        return group == null ? 0 : group.submitter.clock.steppedBackMs();
+    }
+
     /** Rules go back only with a restore, which ends the session. */
     private boolean takesDeadlines() {
         return group != null && group.submitter.clock.wasToldSince(loginReign);

@@ -1,5 +1,6 @@
 package io.kestrel.node.common;
 
+import io.kestrel.platform.Platform;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.port.Confirmations;
 import io.kestrel.node.routes.Pressures;
@@ -35,6 +36,7 @@ public final class LeaderDesk {
     /** Each query travels to the followers, ahead of the log. */
     private static final int MAX_QUERY_BYTES = 4 << 10;
 
+    private final Platform platform;
     private final String cluster;
     private final String group;
     private final ReplicaView replica;
@@ -51,6 +53,7 @@ public final class LeaderDesk {
     private long nextPressureNs;
 
     public LeaderDesk(CommonParts node, Program program) {
+        this.platform = node.platform();
         this.cluster = node.config().id();
         this.group = node.group();
         this.replica = node.replica();
@@ -114,6 +117,8 @@ public final class LeaderDesk {
         if (!block.isIntact()) {
             throw new MalformedException("the block after ID " + block.after().id() + " is damaged");
         }
+        // The sender's time has run on while the block waited, whatever this group's has done.
+        long sendersMs = append.leastTimeMs() <= 0 ? append.leastTimeMs() : append.leastTimeMs() + session.transit.waitedMs(append.steadyMs(), platform.nanoTime());
         if (!screen(session, stream, attempt, append.epoch())) {
             return;
         }
@@ -132,7 +137,7 @@ public final class LeaderDesk {
             }
             propose(
                     session,
-                    new LogCommand.Append(stream, append.epoch(), block, append.leastTimeMs()),
+                    new LogCommand.Append(stream, append.epoch(), block, sendersMs),
                     bytes,
                     applied -> {
                         relay.ifPresent(early -> early.onApplied(adapter.inlet(stream), applied.refusal() != null));

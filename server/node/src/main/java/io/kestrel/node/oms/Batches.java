@@ -1,5 +1,6 @@
 package io.kestrel.node.oms;
 
+import io.kestrel.protocol.StepBack;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.port.Confirmations;
 import io.kestrel.platform.Platform;
@@ -36,7 +37,7 @@ final class Batches {
      */
     private static final int MOST_UNAPPLIED_BYTES = NodeMessage.Subscribe.WINDOW_BYTES / 2;
 
-    private record Part(CallerSession gateway, int bytes) {}
+    private record Part(CallerSession gateway, int bytes, long timeMs, long readNs) {}
 
     private final Platform platform;
     private final Leadership replica;
@@ -59,21 +60,24 @@ final class Batches {
         this.confirmations = confirmations;
     }
 
-    void onSubmit(CallerSession gateway, DirectBuffer batch) {
+    void onSubmit(CallerSession gateway, NodeMessage.Submit submit) {
         gateway.submitting = true;
         if (!replica.isLeading()) {
             // A later batch on this link could otherwise overtake the one that is dropped here.
             gateway.link.close();
             return;
         }
-        gateway.charge(batch.capacity());
+        DirectBuffer items = submit.batch();
+        gateway.charge(items.capacity());
+        long nowNs = platform.nanoTime();
+        long timeMs = submit.timeMs() == 0 ? 0 : submit.timeMs() + gateway.transit.waitedMs(submit.steadyMs(), nowNs);
         if (waiting.isEmpty() && hasRoom()) {
-            pass(gateway, batch);
+            pass(gateway, new CallerSession.Batch(items, timeMs, nowNs));
         } else {
             if (gateway.batches.isEmpty()) {
                 waiting.addLast(gateway);
             }
-            gateway.batches.addLast(Writer.copyOf(batch));
+            gateway.batches.addLast(new CallerSession.Batch(Writer.copyOf(items), timeMs, nowNs));
         }
     }
 
@@ -126,17 +130,33 @@ final class Batches {
         if (parts.isEmpty()) {
             return;
         }
+        followStepBack();
         List<Part> proposed = parts;
         parts = new ArrayList<>();
         proposer.propose(new LogCommand.Submit(entry.view()), applied -> onApplied(proposed, applied));
         entry.clear();
     }
 
-    private void pass(CallerSession gateway, DirectBuffer batch) {
+    /** A gateway learns of one only from a confirmation, and until then gives deadlines by the former time. */
+    private void followStepBack() {
+        long nowNs = platform.nanoTime();
+        long logMs = proposer.timeMs();
+        for (int i = 0, start = 0; i < parts.size(); i++) {
+            Part part = parts.get(i);
+            long aheadMs = part.timeMs + (nowNs - part.readNs) / 1_000_000 - logMs;
+            if (part.timeMs != 0 && aheadMs >= StepBack.LEAST_MS) {
+                StepBack.moveDeadlines(entry, start, start + part.bytes, aheadMs);
+            }
+            start += part.bytes;
+        }
+    }
+
+    private void pass(CallerSession gateway, CallerSession.Batch passed) {
+        DirectBuffer batch = passed.items();
         input.onPassed(batch.capacity());
         unappliedBytes += batch.capacity();
         entry.bytes(batch);
-        parts.add(new Part(gateway, batch.capacity()));
+        parts.add(new Part(gateway, batch.capacity(), passed.timeMs(), passed.readNs()));
         // An item that is cut short would run on into the next gateway's batch.
         if (entry.length() >= ENTRY_BYTES || Block.countIn(batch) < 0) {
             propose();

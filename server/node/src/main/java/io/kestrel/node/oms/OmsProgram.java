@@ -94,7 +94,7 @@ public final class OmsProgram implements Program {
     @Override
     public boolean intercept(CallerSession session, NodeMessage message) {
         if (message instanceof NodeMessage.Submit submit) {
-            batches.onSubmit(session, submit.batch());
+            batches.onSubmit(session, submit);
         } else if (message instanceof NodeMessage.SubscribeAccounts subscribe
                 && subscribe.stream().equals(Streams.reports(number))) {
             node.feeds().onSubscribe(session, subscribe);

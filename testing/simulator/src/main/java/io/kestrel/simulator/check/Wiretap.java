@@ -1,5 +1,8 @@
 package io.kestrel.simulator.check;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
+import io.kestrel.protocol.Codec;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Block;
@@ -36,6 +39,11 @@ public final class Wiretap {
     private final Map<OnLink, Long> termOfAttempt = new HashMap<>();
     private final Map<OnLink, Reading> readings = new HashMap<>();
     private final Map<String, SimHost> leaders = new HashMap<>();
+    private final Map<SimLink, Queue<Long>> blocksSentNs = new HashMap<>();
+
+    /** What a slow turn sends arrives before that turn ends, which no real network does. Later blocks seem slower by as much. */
+    private final Map<SimLink, Long> earliestArrivalsNs = new HashMap<>();
+
     private final List<Listener> listeners = new ArrayList<>();
 
     /** Taps the links that have a replica at either end. {@code groups} gives each replica's group. */
@@ -43,6 +51,7 @@ public final class Wiretap {
         this.world = world;
         this.groups = groups;
         world.trace().onSend(this::onFrame);
+        world.trace().onReceive(this::onArrival);
     }
 
     public StreamRecord stream(String name) {
@@ -78,6 +87,21 @@ public final class Wiretap {
         return groups.keySet().stream().allMatch(SimHost::hasKeptTrueTime);
     }
 
+    /** The sender's time runs on while a block is on its way. */
+    private void onArrival(SimLink link, DirectBuffer frame) {
+        if (groups.containsKey(link.local())
+                && Codec.isOfKind(frame, NodeMessage.Append.class)
+                && NodeMessage.CODEC.decode(frame) instanceof NodeMessage.Append append) {
+            if (append.leastTimeMs() > 0) {
+                long sentNs = requireNonNull(blocksSentNs.get(link.peer())).remove();
+                long waitedNs = link.local().seenNs() - sentNs;
+                long earlyNs = earliestArrivalsNs.merge(link, Math.min(0, waitedNs), Math::min);
+                long timeMs = append.leastTimeMs() + (waitedNs - earlyNs) / World.MILLIS;
+                stream(append.stream()).seeSendersTime(append.block(), credibleTimeMs(link.remote(), timeMs));
+            }
+        }
+    }
+
     /** While all clocks are right, a sender can think another group's time ahead by no more than the run has lasted. */
     private long credibleTimeMs(SimHost sender, long claimedMs) {
         long latestMs = sender.epochMillis() + world.nowNs() / World.MILLIS;
@@ -95,6 +119,9 @@ public final class Wiretap {
         } else if (message instanceof NodeMessage.Append append) {
             stream(append.stream()).see(sender, append.block());
             stream(append.stream()).seeSendersTime(append.block(), credibleTimeMs(link.local(), append.leastTimeMs()));
+            if (append.leastTimeMs() > 0) {
+                blocksSentNs.computeIfAbsent(link, first -> new ArrayDeque<>()).add(link.local().seenNs());
+            }
         } else if (message instanceof NodeMessage.Tail tail) {
             stream(tail.stream()).see(sender, tail.tail());
             Long term = termOfAttempt.get(new OnLink(link, tail.stream(), tail.attempt()));

@@ -72,6 +72,11 @@ public final class SimHost {
         return process != null && process.isPaused();
     }
 
+    /** The world's time as the process sees it, which is later during a slow turn. */
+    public long seenNs() {
+        return process == null ? world.nowNs() : Math.max(world.nowNs(), process.slowUntilNs());
+    }
+
     /** How long the process has been running without a freeze, and at full speed. A slow turn can outlast its cause. */
     public long awakeForNs() {
         long sinceNs = process == null ? awakeSinceNs : Math.max(awakeSinceNs, process.slowUntilNs());

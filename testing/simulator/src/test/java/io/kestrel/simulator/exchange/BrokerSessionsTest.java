@@ -388,14 +388,10 @@ class BrokerSessionsTest {
         assertThat(isLateAfterAStep(stepMs, 3_000)).isTrue();
     }
 
-    @Test
-    void soDoesOneThatIsSentRightAfterAStepBack() {
-        boolean all = LongStream.of(100, 200, 300, 400, 500).allMatch(laterMs -> isLateAfterAStep(-60_000, laterMs));
-
-        KnownBug.expectFailure(
-                "heart-3",
-                "all are late",
-                () -> assertThat(all).as("all are late").isTrue());
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100, 200, 300, 400, 500, 700, 900})
+    void soDoesOneThatIsSentRightAfterAStepBack(long laterMs) {
+        assertThat(isLateAfterAStep(-60_000, laterMs)).isTrue();
     }
 
     /** Whether an order is cancelled that has 1 s to live, and waits 3 s for matching. */

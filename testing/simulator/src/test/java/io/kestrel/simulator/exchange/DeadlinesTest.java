@@ -116,6 +116,52 @@ class DeadlinesTest {
         assertThat(alice.reports).containsExactly(Report.Kind.ACCEPTED, Report.Kind.CANCELLED);
     }
 
+    /** The gateway has yet to hear of the step, and the order waits in the leader's socket, or in the gateway for a leader. */
+    @ParameterizedTest
+    @CsvSource({"-60000, false", "-1500, false", "-60000, true", "-1500, true"})
+    void aStepBackThatTheGatewayHasMissedLengthensNoDeadline(long stepMs, boolean crash) {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options, WATCHED);
+        rest(alice);
+        List<SimHost> members = hostsOf("oms-1");
+        floor.world.network().cut(members, hostsOf("watched"));
+        members.forEach(host -> host.jumpWallClock(stepMs));
+        hostsOf("matching-1").forEach(host -> host.jumpWallClock(stepMs));
+        floor.gatewayHost.pause();
+        floor.world.runFor(700 * World.MILLIS);
+
+        members.forEach(crash ? SimHost::crash : SimHost::pause);
+        floor.gatewayHost.resume();
+        floor.world.network().mendAll();
+        floor.world.runFor(20 * World.MILLIS);
+        // More than two rounds, so that some wait in a backlog.
+        alice.order(2_000, true, GTC);
+        floor.world.runFor(1_200 * World.MILLIS);
+        members.forEach(crash ? SimHost::start : SimHost::resume);
+        floor.await("all are answered", () -> alice.answers.size() == alice.sent);
+        floor.world.runFor(2 * World.SECONDS);
+        rest(alice);
+
+        assertThat(floor.orders(FIRST_ACCOUNT).size()).isEqualTo(2);
+    }
+
+    /** As above, the pause is too short for an election. */
+    @ParameterizedTest
+    @CsvSource({"100", "250", "400", "550", "700"})
+    void norDoesOneOfMatchingThatOrderManagementHasMissed(long laterMs) {
+        rest(floor.logOn(FIRST_ACCOUNT + 1, OTHER));
+        Seat alice = floor.logOn(FIRST_ACCOUNT, options.withDeadlineMs(40), WATCHED);
+        floor.world.runFor(4 * World.SECONDS);
+        hostsOf("matching-1").forEach(host -> host.jumpWallClock(-60_000));
+        floor.world.runFor(laterMs * World.MILLIS);
+        hostsOf("matching-1").forEach(SimHost::pause);
+        alice.order(1, true, GTC);
+        floor.world.runFor(70 * World.MILLIS);
+        hostsOf("matching-1").forEach(SimHost::resume);
+        floor.world.runFor(World.SECONDS);
+
+        assertThat(alice.reports).containsExactly(Report.Kind.ACCEPTED, Report.Kind.CANCELLED);
+    }
+
     private long lastReceipt() {
         return floor.exchange.wiretap().stream(Streams.receipts(1, 1)).lastId();
     }

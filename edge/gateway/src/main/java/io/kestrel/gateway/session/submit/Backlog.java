@@ -1,5 +1,6 @@
 package io.kestrel.gateway.session.submit;
 
+import io.kestrel.protocol.StepBack;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Writer;
@@ -35,6 +36,10 @@ final class Backlog {
             taken = 0;
         }
         return moved;
+    }
+
+    void moveDeadlinesBack(long stepMs) {
+        StepBack.moveDeadlines(items, taken, items.length(), stepMs);
     }
 
     /** Zero if there is no request, or it has none. */

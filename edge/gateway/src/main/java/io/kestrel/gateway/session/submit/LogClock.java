@@ -1,5 +1,7 @@
 package io.kestrel.gateway.session.submit;
 
+import io.kestrel.protocol.StepBack;
+
 /**
  * The time of one group's log, by which it judges deadlines, as an offset from this process's monotonic clock. The gateway's own
  * wall clock plays no part. A confirmation names the time of an entry that was made between a batch's sending and now. Where
@@ -18,6 +20,11 @@ public final class LogClock {
     private long reignStartNs;
 
     private long offsetMs;
+
+    /** The greatest offset that a waiting deadline may go by. */
+    private long waitingOffsetMs;
+
+    private long steppedBackMs;
     private boolean doubtful;
     private int brokers;
 
@@ -25,9 +32,10 @@ public final class LogClock {
         return Math.floorDiv(nanoTime, 1_000_000);
     }
 
-    void onConfirmed(long entryMs, long sentNs, long nowNs) {
+    /** Returns how far the waiting deadlines must be moved back. */
+    long onConfirmed(long entryMs, long sentNs, long nowNs) {
         if (entryMs == 0) {
-            return;
+            return 0;
         }
         long leastMs = entryMs - millisOf(nowNs) - 1;
         long mostMs = entryMs - millisOf(Math.max(sentNs, reignStartNs)) + 1;
@@ -36,7 +44,25 @@ public final class LogClock {
             doubtful = true;
         }
         doubtful &= mostMs - offsetMs > PROMPT_MS;
+        waitingOffsetMs = toldReign < 0 ? offsetMs : Math.max(waitingOffsetMs, offsetMs);
         toldReign = reign;
+        long stepMs = waitingOffsetMs - offsetMs;
+        if (stepMs < StepBack.LEAST_MS) {
+            return 0;
+        }
+        waitingOffsetMs = offsetMs;
+        steppedBackMs += stepMs;
+        return stepMs;
+    }
+
+    /** The sum of those moves, for a port that holds requests itself. */
+    public long steppedBackMs() {
+        return steppedBackMs;
+    }
+
+    /** The latest time that a waiting deadline may go by, or zero. */
+    long timeOfWaiting(long nanoTime) {
+        return toldReign < 0 ? 0 : millisOf(nanoTime) + waitingOffsetMs;
     }
 
     /** Counts the brokers that come and go. They hold no lease, whose renewals would keep it current. */

@@ -1,5 +1,9 @@
 package io.kestrel.gateway.session.submit;
 
+import org.agrona.DirectBuffer;
+import java.util.stream.Stream;
+import java.util.Collection;
+import io.kestrel.protocol.StepBack;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Eras;
@@ -182,7 +186,7 @@ public final class Submitter implements GroupLink.Listener {
     public void onLeaderChange() {
         clock.onLeaderChange(platform.nanoTime());
         onTerm(link.term());
-        unconfirmed.forEachBatch(batchLimitBytes, again -> link.send(new NodeMessage.Submit(again)));
+        unconfirmed.forEachBatch(batchLimitBytes, again -> submit(again, platform.nanoTime()));
     }
 
     @Override
@@ -193,7 +197,7 @@ public final class Submitter implements GroupLink.Listener {
         if (message instanceof NodeMessage.Submitted submitted) {
             unconfirmed.confirm(submitted.bytes(), platform.nanoTime());
             if (unconfirmed.hasTimedAny()) {
-                clock.onConfirmed(submitted.timeMs(), unconfirmed.confirmedSentNs(), platform.nanoTime());
+                moveDeadlinesBack(clock.onConfirmed(submitted.timeMs(), unconfirmed.confirmedSentNs(), platform.nanoTime()));
             }
         }
     }
@@ -236,9 +240,22 @@ public final class Submitter implements GroupLink.Listener {
     }
 
     private void send() {
-        unconfirmed.add(batch.view(), platform.nanoTime());
-        link.send(new NodeMessage.Submit(batch.view()));
+        long nowNs = platform.nanoTime();
+        unconfirmed.add(batch.view(), nowNs);
+        submit(batch.view(), nowNs);
         batch.clear();
+    }
+
+    private void submit(DirectBuffer items, long nowNs) {
+        link.send(new NodeMessage.Submit(items, clock.timeOfWaiting(nowNs), LogClock.millisOf(nowNs)));
+    }
+
+    private void moveDeadlinesBack(long stepMs) {
+        if (stepMs > 0) {
+            unconfirmed.moveDeadlinesBack(stepMs);
+            StepBack.moveDeadlines(batch, 0, batch.length(), stepMs);
+            Stream.of(turns, late, held).flatMap(Collection::stream).forEach(lane -> lane.backlog.moveDeadlinesBack(stepMs));
+        }
     }
 
     /** One session's way in. */
