@@ -68,6 +68,14 @@ public sealed interface OmsCall {
     @Tag(61)
     record AskTime(int matchingGroup) implements OmsCall {}
 
+    /** From a gateway, under the sixth rules: every group with any of this broker key's accounts has its claim. */
+    @Tag(172)
+    record CompleteClaim(Identity key) implements OmsCall {}
+
+    /** Answered with {@link OmsReply.Claim}. */
+    @Tag(173)
+    record GetClaim(Identity key) implements Query {}
+
     /**
      * From a node: brings the log's time to the machine, so that a dead gateway's lease runs out.
      *

@@ -14,6 +14,10 @@ public sealed interface OmsReply {
     @Tag(1)
     record Done(boolean repeated) implements OmsReply {}
 
+    /** Whether the group has had {@link OmsCall.CompleteClaim} for a key that is not revoked. */
+    @Tag(173)
+    record Claim(boolean complete) implements OmsReply {}
+
     /** Nothing was changed. */
     @Tag(2)
     record Failed(String cause) implements OmsReply {}

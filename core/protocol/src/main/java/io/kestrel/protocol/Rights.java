@@ -137,6 +137,8 @@ public final class Rights {
         }
         if (call instanceof OmsCall.Tick
                 || call instanceof OmsCall.DescribeOrders
+                || call instanceof OmsCall.CompleteClaim
+                || call instanceof OmsCall.GetClaim
                 || call instanceof OmsCall.StoreNotes
                 || call instanceof OmsCall.StoreSaves) {
             return GATEWAYS;

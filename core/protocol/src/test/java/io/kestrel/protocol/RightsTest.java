@@ -21,7 +21,7 @@ class RightsTest {
         assertSends(
                 Scope.GATEWAY,
                 ANY_CALLER + PUBLIC + ACCOUNTS
-                        + " Vouch GetEnd Submit SubscribeAccounts ChangeAccounts Tick DescribeOrders StoreNotes StoreSaves GetNotes");
+                        + " Vouch GetEnd Submit SubscribeAccounts ChangeAccounts Tick DescribeOrders CompleteClaim GetClaim StoreNotes StoreSaves GetNotes");
         assertReads(Scope.GATEWAY, "reports-1", "book-1");
     }
 

@@ -114,7 +114,7 @@ public final class OmsMachine implements Machine {
         opening = new Opening(group, state, changes, this::settledThrough);
         closings = new Closings(state, changes, this::settledThrough);
         queries = new Queries(
-                group, state, receipts, reporter, treasury, matching.states, record, sessions.brokers::hold);
+                group, state, receipts, reporter, treasury, matching.states, record, sessions.brokers);
     }
 
     /** The matching groups that have a listed instrument, whose receipts and results this group must be given. */
@@ -337,6 +337,9 @@ public final class OmsMachine implements Machine {
         if (call instanceof OmsCall.CallRoll && !state.venue.hasRules6()) {
             return "calling the other groups needs version 6 of the rules";
         }
+        if (call instanceof OmsCall.CompleteClaim && !state.venue.hasRules6()) {
+            return "completing a claim needs version 6 of the rules";
+        }
         if (call instanceof OmsCall.RestrictBooks && !state.venue.hasRules5()) {
             return "restricting the books needs version 5 of the rules";
         }
@@ -408,6 +411,8 @@ public final class OmsMachine implements Machine {
             matching.states.askIfRestricted(restrict.instrument(), restrict.command());
         } else if (call instanceof OmsCall.CallRoll roll) {
             matching.callRoll(roll.instrument());
+        } else if (call instanceof OmsCall.CompleteClaim claim) {
+            sessions.brokers.completeClaim(claim.key());
         } else if (call instanceof OmsCall.AskTime ask) {
             matching.askTime(ask.matchingGroup(), timeMs);
         } else if (call instanceof OmsCall.SetPressure pressure) {

@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.admin.Treasury;
 import io.kestrel.oms.funds.Receipts;
 import io.kestrel.oms.memory.RecordList;
@@ -61,7 +62,7 @@ final class Queries {
     private final TotalsScan totals;
     private final TradingStates states;
     private final RecordParts record;
-    private final IntPredicate heldByBroker;
+    private final BrokerLogins brokers;
 
     Queries(
             int group,
@@ -71,8 +72,8 @@ final class Queries {
             Treasury treasury,
             TradingStates states,
             RecordParts record,
-            IntPredicate heldByBroker) {
-        this.heldByBroker = heldByBroker;
+            BrokerLogins brokers) {
+        this.brokers = brokers;
         this.states = states;
         this.record = record;
         this.group = group;
@@ -105,6 +106,8 @@ final class Queries {
             return state.settings.page(get.fromInstrument(), PAGE_ITEMS);
         } else if (query instanceof OmsCall.GetWatch get) {
             return watch(get);
+        } else if (query instanceof OmsCall.GetClaim get) {
+            return new OmsReply.Claim(brokers.isClaimComplete(get.key()));
         } else if (query instanceof OmsCall.GetNumbers get) {
             return numbers(get);
         } else if (query instanceof OmsCall.GetOpenOrders get) {
@@ -316,7 +319,7 @@ final class Queries {
                 state.accounts.get(slot, Accounts.LAST_REPORT),
                 reporter.lastId(),
                 !state.accounts.has(slot, Accounts.DESCRIBES_ORDERS),
-                heldByBroker.test(get.account()));
+                brokers.hold(get.account()));
     }
 
     private OmsReply numbers(OmsCall.GetNumbers get) {

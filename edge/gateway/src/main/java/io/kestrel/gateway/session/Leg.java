@@ -1,5 +1,7 @@
 package io.kestrel.gateway.session;
 
+import org.jspecify.annotations.Nullable;
+import io.kestrel.protocol.Outcome;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.gateway.session.reports.Reading;
@@ -28,6 +30,10 @@ final class Leg implements Reading.Sink {
     /** Names this login in order management's reports. Brokers choose their tokens, and two may choose the same. */
     final long handle;
 
+    /** Why a group with none of the session's accounts has refused the login or ended it. */
+    @Nullable
+    Outcome refusal;
+
     private final BrokerPort port;
     private final Reading reading;
     private long loginReign = Long.MAX_VALUE;
@@ -37,6 +43,7 @@ final class Leg implements Reading.Sink {
 
     private long loginEpoch;
     private long ticket;
+    private boolean closed;
     private long epoch;
     private long cursorId;
     private long progressNs;
@@ -69,7 +76,7 @@ final class Leg implements Reading.Sink {
     }
 
     void logIn() {
-        if (!session.closed) {
+        if (!closed) {
             loginReign = group.submitter.clock.reign();
             Submission.brokerLogin(
                     group.submitter.control(),
@@ -85,7 +92,7 @@ final class Leg implements Reading.Sink {
 
     void onLogin(Report report, long streamId) {
         if (report.kind != Report.Kind.LOGGED_IN) {
-            session.end(report.outcome);
+            session.onRefusal(this, report.outcome);
             return;
         }
         loginId = streamId;
@@ -99,7 +106,7 @@ final class Leg implements Reading.Sink {
                     CloseCause.AHEAD,
                     "the reports of oms-" + group.number + " end at " + loginId + ", before the cursor");
         }
-        session.answerLogonIfReady();
+        session.onLogin();
     }
 
     boolean isLoggedIn() {
@@ -137,6 +144,10 @@ final class Leg implements Reading.Sink {
     }
 
     void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
         lane.close();
         asker.close();
         group.submitter.clock.countBrokers(-1);

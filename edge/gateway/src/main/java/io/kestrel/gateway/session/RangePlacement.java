@@ -67,7 +67,7 @@ final class RangePlacement {
                 groupByAccount =
                         Arrays.copyOf(groupByAccount, session.keyRange().last() + 1);
             }
-            if (joinOrFindUnknown(session) != 0) {
+            if (joinOrFindUnknown(session) != 0 || (groups.size() > 1 && !session.closed)) {
                 ask(session);
             }
         }
@@ -85,38 +85,66 @@ final class RangePlacement {
         List<OmsGroup> awaited = new ArrayList<>(groups);
         for (OmsGroup group : groups) {
             session.call(group, new OmsCall.GetVenue(), reply -> {
-                if (!awaited.remove(group)) {
-                    return;
-                }
-                if (!(reply instanceof OmsReply.Venue venue) || venue.rulesVersion() < RangeSession.RULES) {
+                awaited.remove(group);
+                if (reply instanceof OmsReply.Venue venue && venue.rulesVersion() >= RangeSession.RULES) {
+                    onVenue(session, group, venue, awaited.isEmpty());
+                } else if (!session.hasJoined()) {
                     session.close(CloseCause.UNAVAILABLE, "order management takes no brokers before it is upgraded");
-                    return;
-                }
-                venue.accounts().forEach(held -> learn(group, held, session.keyRange()));
-                int unknown = joinOrFindUnknown(session);
-                if (unknown == 0) {
-                    awaited.clear();
-                } else if (awaited.isEmpty()) {
-                    placement.refuse(session, unknown);
                 }
             });
         }
+        joinWithout(awaited, session, groups.size());
     }
 
-    private void learn(OmsGroup group, AccountRange held, AccountRange wanted) {
-        long skipped = Math.max(0, wanted.first() - held.first() + held.stride() - 1L) / held.stride();
-        int last = Math.min(held.last(), wanted.last());
-        for (long account = held.first() + skipped * held.stride(); account <= last; account += held.stride()) {
-            groupByAccount[(int) account] = (byte) group.number;
+    private void onVenue(RangeSession session, OmsGroup group, OmsReply.Venue venue, boolean isLast) {
+        boolean holdsAny = false;
+        for (AccountRange held : venue.accounts()) {
+            holdsAny |= learn(group, held, session.keyRange());
+        }
+        if (holdsAny && groups.size() > 1) {
+            session.claim.ask(group, venue.rulesVersion());
+        }
+        int unknown = session.hasJoined() ? 0 : joinOrFindUnknown(session);
+        if (unknown != 0 && isLast) {
+            placement.refuse(session, unknown);
         }
     }
 
-    /** Returns the first account whose group is not known, or else zero. */
+    /** A key whose claim is complete needs no lost group but those of the session's accounts. It tries again after each answer. */
+    private void joinWithout(List<OmsGroup> awaited, RangeSession session, int awaitedBefore) {
+        session.when(
+                () -> session.hasJoined()
+                        || (awaited.size() < awaitedBefore
+                                && session.claim.isComplete()
+                                && awaited.stream().noneMatch(group -> group.submitter.isInSight())),
+                () -> {
+                    if (!session.hasJoined() && joinOrFindUnknown(session, session.range()) != 0) {
+                        joinWithout(awaited, session, awaited.size());
+                    }
+                });
+    }
+
+    /** Returns whether any of the wanted accounts is held. */
+    private boolean learn(OmsGroup group, AccountRange held, AccountRange wanted) {
+        long skipped = Math.max(0, wanted.first() - held.first() + held.stride() - 1L) / held.stride();
+        int last = Math.min(held.last(), wanted.last());
+        long first = held.first() + skipped * held.stride();
+        for (long account = first; account <= last; account += held.stride()) {
+            groupByAccount[(int) account] = (byte) group.number;
+        }
+        return first <= last;
+    }
+
     private int joinOrFindUnknown(RangeSession session) {
+        return joinOrFindUnknown(session, session.keyRange());
+    }
+
+    /** Returns the first needed account whose group is not known, or else zero. */
+    private int joinOrFindUnknown(RangeSession session, AccountRange needed) {
         AccountRange range = session.keyRange();
         boolean[] holds = new boolean[groups.size() + 1];
         for (int account = range.first(); account <= range.last(); account++) {
-            if (groupOf(account) == 0) {
+            if (groupOf(account) == 0 && needed.contains(account)) {
                 return account;
             }
             holds[groupOf(account)] = true;

@@ -37,6 +37,7 @@ public final class RangeSession extends BaseSession {
     private static final AccountRange NO_ACCOUNTS = new AccountRange(1, 0, 1);
 
     final Outflow outflow = new Outflow(this);
+    final KeyClaim claim = new KeyClaim(this);
 
     private final BrokerPort brokerPort;
     private final BrokerCursor asked;
@@ -49,6 +50,7 @@ public final class RangeSession extends BaseSession {
 
     private final Int2ObjectHashMap<Leg> legByGroup = new Int2ObjectHashMap<>();
     private final List<Runnable> callCancels = new ArrayList<>();
+    private boolean ownLegsLoggedIn;
     private boolean loggedOn;
     private long requests;
     private int pausedLanes;
@@ -84,9 +86,15 @@ public final class RangeSession extends BaseSession {
 
     /** The broker has been sent all of its reports up to here. */
     public BrokerCursor cursor() {
-        BrokerCursor.Mark[] marks = new BrokerCursor.Mark[legs.size()];
-        Arrays.setAll(marks, at -> legs.get(at).mark());
-        return new BrokerCursor(List.of(marks));
+        List<BrokerCursor.Mark> marks = new ArrayList<>(legs.size());
+        for (Leg leg : legs) {
+            if (leg.isLoggedIn()) {
+                marks.add(leg.mark());
+            } else {
+                asked.of(leg.group.number).ifPresent(marks::add);
+            }
+        }
+        return new BrokerCursor(marks);
     }
 
     /** Starts the flow of reports. A port calls it once, when it is ready for them. */
@@ -204,11 +212,18 @@ public final class RangeSession extends BaseSession {
         callCancels.add(() -> group.cancel(id));
     }
 
+    boolean hasJoined() {
+        return !legs.isEmpty();
+    }
+
     void join(List<OmsGroup> groups) {
         int weight = (int) Math.max(1, Math.min(KEY_WEIGHT, keyRange.size()) * (long) range.size() / keyRange.size());
         AccountShare share = AccountShare.ofBroker(sessions.platform, sessions.retentionBytes, weight);
         for (OmsGroup group : groups) {
-            if (logon.resume()
+            boolean isOwn = IntStream.rangeClosed(range.first(), range.last())
+                    .anyMatch(account -> sessions.ranges.groupOf(account) == group.number);
+            if (isOwn
+                    && logon.resume()
                     && !asked.equals(BrokerCursor.START)
                     && asked.of(group.number).isEmpty()) {
                 close(CloseCause.MALFORMED, "the cursor is of other accounts: it has no mark for oms-" + group.number);
@@ -219,8 +234,7 @@ public final class RangeSession extends BaseSession {
             Leg leg = new Leg(
                     this, brokerPort, group, group.submitter.lane(0, this::pauseForLane, share, () -> requests));
             legs.add(leg);
-            if (IntStream.rangeClosed(range.first(), range.last())
-                    .anyMatch(account -> sessions.ranges.groupOf(account) == group.number)) {
+            if (isOwn) {
                 ownLegs.add(leg);
             }
             legByGroup.put(group.number, leg);
@@ -240,14 +254,42 @@ public final class RangeSession extends BaseSession {
                 : login;
     }
 
-    void answerLogonIfReady() {
-        if (legs.stream().allMatch(Leg::isLoggedIn)) {
-            whenAll(Leg::knowsLogTime, () -> {
-                loggedOn = true;
-                legs.stream().filter(leg -> !ownLegs.contains(leg)).forEach(Leg::close);
-                brokerPort.onLoggedOn(new TraderMessage.BrokerLoggedOn(range.first(), range.last(), cursor()));
-            });
+    void onLogin() {
+        if (!ownLegsLoggedIn && ownLegs.stream().allMatch(Leg::isLoggedIn)) {
+            ownLegsLoggedIn = true;
+            when(() -> legs.stream().noneMatch(this::holdsUpLogon), this::answerLogon);
         }
+    }
+
+    /** A group that has missed a take-over is wrong about who may log on. That is for the groups of the session's accounts to say. */
+    void onRefusal(Leg leg, Outcome outcome) {
+        if (ownLegs.contains(leg) || (outcome != Outcome.FENCED && outcome != Outcome.TOO_OLD)) {
+            end(outcome);
+        } else {
+            leg.refusal = outcome;
+        }
+    }
+
+    private boolean holdsUpLogon(Leg leg) {
+        if (ownLegs.contains(leg)) {
+            return !leg.knowsLogTime();
+        } else if (leg.refusal != null) {
+            return !ownLegs.stream().allMatch(own -> claim.hasAnswerOf(own.group));
+        }
+        return !leg.isLoggedIn() && (!claim.isComplete() || leg.group.submitter.isInSight());
+    }
+
+    private void answerLogon() {
+        for (Leg leg : legs) {
+            if (leg.refusal != null && !claim.isComplete()) {
+                end(leg.refusal);
+                return;
+            }
+        }
+        loggedOn = true;
+        claim.onComplete();
+        legs.stream().filter(leg -> !ownLegs.contains(leg)).forEach(Leg::close);
+        brokerPort.onLoggedOn(new TraderMessage.BrokerLoggedOn(range.first(), range.last(), cursor()));
     }
 
     void onAnswer(Report answer) {

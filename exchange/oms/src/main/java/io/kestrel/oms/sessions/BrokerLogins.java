@@ -1,5 +1,6 @@
 package io.kestrel.oms.sessions;
 
+import java.util.OptionalInt;
 import io.kestrel.oms.memory.ShortTable;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.runs.Incoming;
@@ -28,10 +29,11 @@ public final class BrokerLogins {
     static final int MAX_KEYS = 1_024;
     static final int MAX_SESSIONS_A_KEY = 16;
 
-    // Both tables start with the key.
+    // All tables start with the key.
     private static final int KEY_FIRST = 0;
     private static final int KEY_LAST = 1;
     private static final int KEY_SERIAL = 2;
+    private static final int KEY_WORDS = 3;
 
     /** A session's login. For a claim, the latest login that left accounts of a fenced session without one. */
     private static final int REPORT_ID = 3;
@@ -52,6 +54,10 @@ public final class BrokerLogins {
     private final Logins traders;
     private final ShortTable claims;
 
+    /** The keys that have their claim in the other groups too. */
+    private final ShortTable completeClaims;
+
+
     /** In the order of their ranges, which do not overlap. */
     private final ShortTable sessions;
 
@@ -67,6 +73,7 @@ public final class BrokerLogins {
         claims = new ShortTable(state.sinceRules5, CLAIM_WORDS);
         sessions = new ShortTable(state.sinceRules5, SESSION_WORDS);
         logins = state.sinceRules5.array(1);
+        completeClaims = new ShortTable(state.sinceRules6, KEY_WORDS);
     }
 
     /** Whether only brokers may trade for the account. */
@@ -120,10 +127,24 @@ public final class BrokerLogins {
                 end(row, Outcome.REVOKED_KEY);
             }
         }
-        claims.rows()
-                .filter(claim -> keyOf(claims, claim).equals(key))
-                .findFirst()
-                .ifPresent(claims::remove);
+        rowOf(claims, key).ifPresent(claims::remove);
+        rowOf(completeClaims, key).ifPresent(completeClaims::remove);
+    }
+
+    /** From now on the key's logons need only the groups of their own accounts. */
+    public void completeClaim(Identity key) {
+        if (state.venue.hasRules6() && rowOf(claims, key).isPresent() && !isClaimComplete(key)) {
+            AccountRange range = AccountRange.ofSubject(key.subject()).orElseThrow();
+            insert(completeClaims, completeClaims.size(), range.first(), range.last(), key.serial());
+        }
+    }
+
+    public boolean isClaimComplete(Identity key) {
+        return rowOf(completeClaims, key).isPresent();
+    }
+
+    private static OptionalInt rowOf(ShortTable table, Identity key) {
+        return table.rows().filter(row -> keyOf(table, row).equals(key)).findFirst();
     }
 
     /** Requests may have been lost, so each broker must take over anew, and learn its accounts' numbers again. */

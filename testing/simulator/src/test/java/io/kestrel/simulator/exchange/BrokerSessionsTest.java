@@ -235,12 +235,56 @@ class BrokerSessionsTest {
 
         Desk another = new Desk(floor, KEY, PATIENT.withAccounts(FIRST_ACCOUNT + 3, FIRST_ACCOUNT + 3), WATCHED);
         floor.world.runFor(5 * World.SECONDS);
-        KnownBug.expectFailure(
-                "J21",
-                "the logon waits",
-                () -> assertThat(another.session.isReady())
-                        .as("the logon waits")
-                        .isTrue());
+        assertThat(another.session.isReady()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTakeOverThatAnotherGroupHasMissedHoldsOnceThatIsBack(boolean newGateway) {
+        TradingFloor floor = new TradingFloor(2, AMPLE);
+        BrokerOptions options = PATIENT.withAccounts(FIRST_ACCOUNT + 1, FIRST_ACCOUNT + 1);
+        Desk earlier = new Desk(floor, KEY, options, OTHER);
+        floor.await("it is ready", earlier.session::isReady);
+        BrokerCursor cursor = earlier.session.cursor();
+        earlier.order(FIRST_ACCOUNT + 1, true);
+        floor.world.runFor(World.SECONDS);
+        floor.exchange.group("oms-1").hosts().forEach(SimHost::crash);
+        if (newGateway) {
+            floor.gatewayHost.crash();
+            floor.gatewayHost.start();
+        }
+
+        Desk later = new Desk(floor, KEY, options.withResumeAfter(cursor), WATCHED);
+        floor.await("it is ready", later.session::isReady);
+        assertThat(earlier.awaitEnd()).isEqualTo(CloseCause.SUPERSEDED);
+        floor.exchange.group("oms-1").hosts().forEach(SimHost::start);
+        floor.exchange.awaitLeader(floor.exchange.group("oms-1"));
+        floor.gatewayHost.crash();
+        floor.gatewayHost.start();
+        later.order(FIRST_ACCOUNT + 1, true);
+        later.awaitAnswers();
+
+        assertThat(later.count(Report.Kind.ACCEPTED)).isEqualTo(2);
+        assertThat(later.end).isNull();
+        TradingFloor.Seat trader = floor.open(FIRST_ACCOUNT, TraderOptions.DEFAULT, OTHER);
+        floor.await("a trader is still shut out", () -> trader.end == CloseCause.SUPERSEDED);
+    }
+
+    @Test
+    void aKeysFirstLogonWaitsForEveryGroupHoweverOftenItIsTried() {
+        TradingFloor floor = new TradingFloor(2, AMPLE);
+        // It teaches the gateway where the accounts are.
+        Key other = SimKeys.of(Scope.BROKER, FIRST_ACCOUNT + "-" + (FIRST_ACCOUNT + 2));
+        floor.await("it is ready", new Desk(floor, other, PATIENT, WATCHED).session::isReady);
+        floor.exchange.group("oms-1").hosts().forEach(SimHost::crash);
+
+        Key key = SimKeys.of(Scope.BROKER, FIRST_ACCOUNT + "-" + (FIRST_ACCOUNT + 1));
+        Desk desk = new Desk(floor, key, PATIENT.withAccounts(FIRST_ACCOUNT + 1, FIRST_ACCOUNT + 1), WATCHED);
+        floor.world.runFor(8 * World.SECONDS);
+        assertThat(desk.session.isReady()).isFalse();
+
+        floor.exchange.group("oms-1").hosts().forEach(SimHost::start);
+        floor.await("it is ready", desk.session::isReady);
     }
 
     @Test
