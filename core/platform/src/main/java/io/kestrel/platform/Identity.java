@@ -1,5 +1,9 @@
 package io.kestrel.platform;
 
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+
 /**
  * The public part of a key.
  *
@@ -19,6 +23,8 @@ public record Identity(Scope scope, String subject, int serial) {
      */
     public static final long REVOCATION_DELAY_NS = 2_000_000_000;
 
+    private static final Pattern ORIGIN = Pattern.compile("secret[.]([0-9a-f]{8})[.].*");
+
     /** Whether replicas must be told of its revocation. They take no trader's key, and none with an impossible subject. */
     public boolean reachesReplicas() {
         return !scope.isOfAccount() && isSubject(subject);
@@ -37,6 +43,17 @@ public record Identity(Scope scope, String subject, int serial) {
     /** Stands for all keys of one scope that derive from one secret. Revoking it retires them. No node can have this name. */
     public static Identity origin(Scope scope, String secretTag) {
         return new Identity(Scope.NODE, "secret." + secretTag + "." + scope.label(), 0);
+    }
+
+    /** The same, given what {@link #secretNumberFor} returned. */
+    public static Identity origin(Scope scope, long secretNumber) {
+        return origin(scope, HexFormat.of().toHexDigits((int) (secretNumber - 1)));
+    }
+
+    /** A short name for the secret, if this is the {@link #origin} of that scope's keys. Otherwise zero. */
+    public long secretNumberFor(Scope keys) {
+        Matcher parts = ORIGIN.matcher(subject);
+        return parts.matches() && equals(origin(keys, parts.group(1))) ? Long.parseLong(parts.group(1), 16) + 1 : 0;
     }
 
     public static boolean isSubject(String name) {

@@ -233,7 +233,11 @@ public sealed interface OmsCall {
 
     /** Where a watch key's reports would start. Answered with {@link OmsReply.Watch}. */
     @Tag(141)
-    record GetWatch(int account, int keySerial) implements Query {}
+    record GetWatch(int account, int keySerial, @Since(6) long secret) implements Query {
+        public GetWatch(int account, int keySerial) {
+            this(account, keySerial, 0);
+        }
+    }
 
     /** Answered with a page of {@link OmsReply.Numbers}. */
     @Tag(27)

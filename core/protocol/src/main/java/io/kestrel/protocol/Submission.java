@@ -27,6 +27,9 @@ public final class Submission {
     /** In place of a last report: nothing is known of what the account's trader holds. */
     public static final long NOT_RESUMING = Long.MAX_VALUE;
 
+    /** Why a login is refused, or a session ended, whose key is from a retired secret. */
+    public static final Outcome RETIRED_SECRET = Outcome.EXPIRED;
+
     /** What an item is. */
     public enum Kind {
         REQUEST,
@@ -58,6 +61,9 @@ public final class Submission {
 
     /** How long before this was written the client may have sent its logon. Only gateways of 0.4.0 gave it. */
     public long ageMs;
+
+    /** Of a login: see {@link io.kestrel.platform.Identity#secretNumberFor}. Zero from gateways of 0.5.0. */
+    public long secret;
 
     /** Of a broker's login, whose {@link #account} is the first of its session's range. */
     public int lastAccount;
@@ -108,6 +114,11 @@ public final class Submission {
             long lastReport,
             long nextReportId,
             long streamId) {
+        login(batch, account, token, keySerial, gateway, options, lastReport, nextReportId, streamId, 0);
+    }
+
+    /** The same, with the key's {@link #secret}, which only the sixth rules use. */
+    public static void login(Writer batch, int account, long token, int keySerial, long gateway, int options, long lastReport, long nextReportId, long streamId, long secret) {
         begin(batch, Kind.LOGIN)
                 .varint(account)
                 .varint(token)
@@ -116,7 +127,7 @@ public final class Submission {
                 .u8(options)
                 .varint(lastReport)
                 .varint(nextReportId)
-                .varint(streamId);
+                .varint(streamId).varint(0).varint(secret);
         batch.endMessage();
     }
 
@@ -147,9 +158,14 @@ public final class Submission {
             long handle,
             int options,
             long nextReportId) {
+        brokerLogin(batch, accounts, key, keySerial, token, handle, options, nextReportId, 0);
+    }
+
+    /** The same, with the key's {@link #secret}. */
+    public static void brokerLogin(Writer batch, AccountRange accounts, AccountRange key, int keySerial, long token, long handle, int options, long nextReportId, long secret) {
         begin(batch, Kind.BROKER_LOGIN).varint(accounts.first()).varint(accounts.last());
         batch.varint(key.first()).varint(key.last()).varint(keySerial);
-        batch.varint(token).varint(handle).u8(options).varint(nextReportId);
+        batch.varint(token).varint(handle).u8(options).varint(nextReportId).varint(secret);
         batch.endMessage();
     }
 
@@ -186,6 +202,7 @@ public final class Submission {
                 nextReportId = in.remaining() > 0 ? in.varint() : 0;
                 streamId = in.remaining() > 0 ? in.varint() : 0;
                 ageMs = in.remaining() > 0 ? in.varint() : 0;
+                secret = in.remaining() > 0 ? in.varint() : 0;
             }
             case DISCONNECT -> {
                 account = in.count();
@@ -202,6 +219,7 @@ public final class Submission {
                 gateway = in.varint();
                 options = in.u8();
                 nextReportId = in.varint();
+                secret = in.remaining() > 0 ? in.varint() : 0;
             }
         }
         return this;

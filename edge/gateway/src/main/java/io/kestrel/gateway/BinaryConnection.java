@@ -259,8 +259,8 @@ final class BinaryConnection implements BrokerPort {
         hasClock = logon.clockMs() != 0;
         logonDeadline.cancel();
         BaseSession started = first instanceof TraderMessage.BrokerLogon brokers
-                ? sessions.logOn(link.identity(), brokers, this, openedNs)
-                : sessions.logOn(link.identity(), logon, this, openedNs);
+                ? sessions.logOn(link.identity(), link.origin(), brokers, this, openedNs)
+                : sessions.logOn(link.identity(), link.origin(), logon, this, openedNs);
         session = started;
         pulse = new Pulse(
                 platform,

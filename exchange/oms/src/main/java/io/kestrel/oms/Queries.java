@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.Submission;
 import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.admin.Treasury;
 import io.kestrel.oms.funds.Receipts;
@@ -313,8 +314,9 @@ final class Queries {
         int slot = state.accounts.slot(get.account());
         boolean revoked =
                 state.revocations.contains(new Identity(Scope.WATCH, Integer.toString(get.account()), get.keySerial()));
+        boolean retired = state.venue.hasRules6() && state.revocations.isRetired(Scope.WATCH, get.secret());
         return new OmsReply.Watch(
-                revoked ? Outcome.REVOKED_KEY : Outcome.ACCEPTED,
+                revoked ? Outcome.REVOKED_KEY : retired ? Submission.RETIRED_SECRET : Outcome.ACCEPTED,
                 state.accounts.get(slot, Accounts.LAST_REQUEST),
                 state.accounts.get(slot, Accounts.LAST_REPORT),
                 reporter.lastId(),

@@ -33,6 +33,10 @@ public abstract sealed class BaseSession permits Session, RangeSession {
 
     final Sessions sessions;
     final Identity identity;
+
+    /** See {@link Identity#secretNumberFor}. */
+    final long secret;
+
     final TraderMessage.Logon logon;
     final TraderPort port;
     final long openedNs;
@@ -46,9 +50,10 @@ public abstract sealed class BaseSession permits Session, RangeSession {
 
     private int earlyMessages;
 
-    BaseSession(Sessions sessions, Identity identity, TraderMessage.Logon logon, TraderPort port, long openedNs) {
+    BaseSession(Sessions sessions, Identity identity, Identity origin, TraderMessage.Logon logon, TraderPort port, long openedNs) {
         this.sessions = sessions;
         this.identity = identity;
+        this.secret = origin.secretNumberFor(identity.scope());
         this.logon = logon;
         this.port = port;
         this.openedNs = openedNs;

@@ -86,7 +86,7 @@ final class Leg implements Reading.Sink {
                     session.logon.token(),
                     handle,
                     session.logon.takeOver() ? Submission.TAKE_OVER : 0,
-                    group.feed.lastIdBefore(session.openedNs) + 1);
+                    group.feed.lastIdBefore(session.openedNs) + 1, session.secret);
         }
     }
 

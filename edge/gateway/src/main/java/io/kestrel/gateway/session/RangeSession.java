@@ -1,5 +1,7 @@
 package io.kestrel.gateway.session;
 
+import io.kestrel.platform.real.KeyCheck;
+import io.kestrel.protocol.Submission;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.gateway.session.listing.Listings;
@@ -56,8 +58,8 @@ public final class RangeSession extends BaseSession {
     private int pausedLanes;
 
     RangeSession(
-            Sessions sessions, Identity identity, TraderMessage.BrokerLogon logon, BrokerPort port, long openedNs) {
-        super(sessions, identity, logon.common(), port, openedNs);
+            Sessions sessions, Identity identity, Identity origin, TraderMessage.BrokerLogon logon, BrokerPort port, long openedNs) {
+        super(sessions, identity, origin, logon.common(), port, openedNs);
         this.brokerPort = port;
         this.asked = logon.cursor();
         this.keyRange = AccountRange.ofSubject(identity.subject()).orElse(NO_ACCOUNTS);
@@ -302,6 +304,10 @@ public final class RangeSession extends BaseSession {
     }
 
     void end(Outcome outcome) {
+        if (outcome == Submission.RETIRED_SECRET) {
+            close(CloseCause.NOT_ALLOWED, KeyCheck.RETIRED);
+            return;
+        }
         switch (outcome) {
             case FENCED ->
                 close(

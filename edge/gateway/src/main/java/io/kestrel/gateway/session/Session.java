@@ -1,5 +1,6 @@
 package io.kestrel.gateway.session;
 
+import io.kestrel.platform.real.KeyCheck;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
@@ -72,8 +73,8 @@ public final class Session extends BaseSession {
     /** The {@link io.kestrel.gateway.session.submit.LogClock#reign} in which its login was sent. */
     private long loginReign = Long.MAX_VALUE;
 
-    Session(Sessions sessions, Identity identity, TraderMessage.Logon logon, TraderPort port, long openedNs) {
-        super(sessions, identity, logon, port, openedNs);
+    Session(Sessions sessions, Identity identity, Identity origin, TraderMessage.Logon logon, TraderPort port, long openedNs) {
+        super(sessions, identity, origin, logon, port, openedNs);
         this.watch = identity.scope() == Scope.WATCH ? new Watch(this) : null;
 
         this.options = (logon.cancelOnDisconnect() ? Submission.CANCEL_ON_DISCONNECT : 0)
@@ -418,7 +419,7 @@ public final class Session extends BaseSession {
                     .logIn(
                             account,
                             logon.token(),
-                            identity.serial(),
+                            identity.serial(), secret,
                             options,
                             logon.resume() ? logon.lastReport() : Submission.NOT_RESUMING,
                             logon.resume() ? logon.streamId() : 0,
@@ -552,6 +553,10 @@ public final class Session extends BaseSession {
     }
 
     void end(Outcome outcome) {
+        if (outcome == Submission.RETIRED_SECRET) {
+            close(CloseCause.NOT_ALLOWED, KeyCheck.RETIRED);
+            return;
+        }
         switch (outcome) {
             case FENCED ->
                 close(

@@ -73,16 +73,16 @@ public final class Sessions {
      * Starts a session for an authenticated key. The port later gets a {@link TraderMessage.LoggedOn} or is closed. Nothing
      * shows when the logon was sent, so it counts as old as its connection, which opened at {@code openedNs}.
      */
-    public Session logOn(Identity identity, TraderMessage.Logon logon, TraderPort port, long openedNs) {
-        Session session = new Session(this, identity, logon, port, openedNs);
+    public Session logOn(Identity identity, Identity origin, TraderMessage.Logon logon, TraderPort port, long openedNs) {
+        Session session = new Session(this, identity, origin, logon, port, openedNs);
         relief.sessions.add(session);
         session.open();
         return session;
     }
 
     /** The same for a broker. */
-    public RangeSession logOn(Identity identity, TraderMessage.BrokerLogon logon, BrokerPort port, long openedNs) {
-        RangeSession session = new RangeSession(this, identity, logon, port, openedNs);
+    public RangeSession logOn(Identity identity, Identity origin, TraderMessage.BrokerLogon logon, BrokerPort port, long openedNs) {
+        RangeSession session = new RangeSession(this, identity, origin, logon, port, openedNs);
         session.open();
         return session;
     }

@@ -24,7 +24,7 @@ final class Watch {
     /** Checks the key, and the first time starts the session. */
     void ask() {
         questions++;
-        session.call(new OmsCall.GetWatch(session.account(), session.keySerial()), reply -> {
+        session.call(new OmsCall.GetWatch(session.account(), session.keySerial(), session.secret), reply -> {
             questions--;
             if (!(reply instanceof OmsReply.Watch answer)) {
                 closeUntilUpgraded();

@@ -146,19 +146,19 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     /** Has the key checked. Perhaps only after this has returned, it opens the session and ousts the account's older connection. */
     protected final void logOn(String key, TraderMessage.Logon logon) {
-        logOn(key, logon, identity -> server.sessions().logOn(identity, logon, this, openedNs));
+        logOn(key, logon, proven -> server.sessions().logOn(proven.identity(), proven.origin(), logon, this, openedNs));
     }
 
     /** The same for a broker, if this is a port for one. */
     protected final void logOn(String key, TraderMessage.BrokerLogon logon, BrokerPort self) {
-        logOn(key, logon.common(), identity -> server.sessions().logOn(identity, logon, self, openedNs));
+        logOn(key, logon.common(), proven -> server.sessions().logOn(proven.identity(), proven.origin(), logon, self, openedNs));
     }
 
-    private void logOn(String key, TraderMessage.Logon logon, Function<Identity, BaseSession> start) {
+    private void logOn(String key, TraderMessage.Logon logon, Function<Key, BaseSession> start) {
         logon.requireSupported();
         long arrivedNs = arrivedNs();
         long readNs = server.loop().nanoTime();
-        Function<Identity, BaseSession> open = identity -> {
+        Function<Key, BaseSession> open = identity -> {
             BaseSession started = start.apply(identity);
             started.onClock(logon.clockMs(), arrivedNs, readNs);
             return started;
@@ -172,7 +172,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         }
     }
 
-    private void onChecked(CompletableFuture<Key> checked, Function<Identity, BaseSession> open) {
+    private void onChecked(CompletableFuture<Key> checked, Function<Key, BaseSession> open) {
         if (closed) {
             return;
         }
@@ -190,7 +190,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         serveSoon();
         String refusal = channel.attr(TextServer.PLACE).get().logOn(identity);
         if (refusal.isEmpty()) {
-            session = closed ? null : open.apply(identity);
+            session = closed ? null : open.apply(key);
             unlessGoneWithin(ANSWER_MS, () -> {
                 if (pulse == null && !inputEnded) {
                     end(CloseCause.UNAVAILABLE, "the logon could not be answered in time");

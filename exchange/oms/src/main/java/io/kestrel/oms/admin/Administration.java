@@ -306,6 +306,8 @@ public final class Administration {
             sessions.brokers.onKeyRevoked(key);
         } else if (key.scope() == Scope.WATCH) {
             reporter.shutOut(Report.Kind.SESSION_ENDED, Integer.parseInt(key.subject()), 0, Outcome.REVOKED_KEY);
+        } else if (state.venue.hasRules6()) {
+            sessions.onRetired(key);
         }
     }
 

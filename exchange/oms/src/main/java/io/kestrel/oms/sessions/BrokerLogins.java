@@ -29,7 +29,7 @@ public final class BrokerLogins {
     static final int MAX_KEYS = 1_024;
     static final int MAX_SESSIONS_A_KEY = 16;
 
-    // All tables start with the key.
+    // Claims and sessions start with the key.
     private static final int KEY_FIRST = 0;
     private static final int KEY_LAST = 1;
     private static final int KEY_SERIAL = 2;
@@ -46,6 +46,9 @@ public final class BrokerLogins {
     private static final int HANDLE = 8;
     private static final int SESSION_WORDS = 9;
 
+    private static final int SECRETS_HANDLE = 0;
+    private static final int SECRET = 1;
+
     private final OmsState state;
     private final Consumer<OmsReply.AuditEntry> changes;
     private final Accounts accounts;
@@ -61,6 +64,9 @@ public final class BrokerLogins {
     /** In the order of their ranges, which do not overlap. */
     private final ShortTable sessions;
 
+    /** The {@link Submission#secret} of each session that has named one. */
+    private final ShortTable secrets;
+
     private final LongArray logins;
 
     BrokerLogins(OmsState state, Reporter reporter, Consumer<OmsReply.AuditEntry> changes, Logins traders) {
@@ -74,6 +80,7 @@ public final class BrokerLogins {
         sessions = new ShortTable(state.sinceRules5, SESSION_WORDS);
         logins = state.sinceRules5.array(1);
         completeClaims = new ShortTable(state.sinceRules6, KEY_WORDS);
+        secrets = new ShortTable(state.sinceRules6, 2);
     }
 
     /** Whether only brokers may trade for the account. */
@@ -131,6 +138,15 @@ public final class BrokerLogins {
         rowOf(completeClaims, key).ifPresent(completeClaims::remove);
     }
 
+    /** The claims stay, for the same keys of the next secret. */
+    void onRetired(long secret) {
+        for (int row = sessions.size() - 1; secret != 0 && row >= 0; row--) {
+            if (secretsRowOf(row).stream().anyMatch(at -> secrets.get(at, SECRET) == secret)) {
+                end(row, Submission.RETIRED_SECRET);
+            }
+        }
+    }
+
     /** From now on the key's logons need only the groups of their own accounts. */
     public void completeClaim(Identity key) {
         if (state.venue.hasRules6() && rowOf(claims, key).isPresent() && !isClaimComplete(key)) {
@@ -157,7 +173,7 @@ public final class BrokerLogins {
     /** Likewise, but no connection outlives a restore. */
     public void onRestore() {
         while (sessions.size() > 0) {
-            sessions.remove(sessions.size() - 1);
+            remove(sessions.size() - 1);
         }
     }
 
@@ -187,6 +203,9 @@ public final class BrokerLogins {
     private Outcome judge(Submission login, int row) {
         if (revocations.contains(keyOf(login.keyFirst, login.keyLast, login.keySerial))) {
             return Outcome.REVOKED_KEY;
+        }
+        if (state.venue.hasRules6() && revocations.isRetired(Scope.BROKER, login.secret)) {
+            return Submission.RETIRED_SECRET;
         }
         int claim = claimOf(login);
         if (isSameClient(row, login)) {
@@ -255,6 +274,11 @@ public final class BrokerLogins {
         sessions.set(row, NEXT_TICKET, ticket);
         sessions.set(row, TOKEN, login.token);
         sessions.set(row, HANDLE, login.gateway);
+        if (state.venue.hasRules6() && login.secret != 0) {
+            secrets.insert(secrets.size());
+            secrets.set(secrets.size() - 1, SECRETS_HANDLE, login.gateway);
+            secrets.set(secrets.size() - 1, SECRET, login.secret);
+        }
     }
 
     /** No session is left there to keep out a late copy of an older take-over, so the claims must. */
@@ -266,7 +290,16 @@ public final class BrokerLogins {
 
     private void end(int row, Outcome cause) {
         reporter.shutOut(Report.Kind.SESSION_ENDED, AccountRange.BROKERS, sessions.get(row, HANDLE), cause);
+        remove(row);
+    }
+
+    private void remove(int row) {
+        secretsRowOf(row).ifPresent(secrets::remove);
         sessions.remove(row);
+    }
+
+    private OptionalInt secretsRowOf(int row) {
+        return secrets.rows().filter(at -> secrets.get(at, SECRETS_HANDLE) == sessions.get(row, HANDLE)).findFirst();
     }
 
     /** The first session whose range does not end before the account, or the number of sessions. */

@@ -47,6 +47,9 @@ public final class Logins {
     /** By slot: {@link #owedBeforeRestore(int, Submission)} of the latest client, when it came. */
     private final LongArray owedBeforeRestore;
 
+    /** By slot: the {@link Submission#secret} of the latest session's key. */
+    private final LongArray secrets;
+
     public Logins(OmsState state, MatchingLink matching, Reporter reporter, Consumer<OmsReply.AuditEntry> changes) {
         this.state = state;
         accounts = state.accounts;
@@ -59,6 +62,7 @@ public final class Logins {
         loginReportIds = state.sinceRules4.array(0);
         loginTimesMs = state.sinceRules4.array(0);
         owedBeforeRestore = state.sinceRules4.array(0);
+        secrets = state.sinceRules6.array(0);
         brokers = new BrokerLogins(state, reporter, changes, this);
     }
 
@@ -143,6 +147,9 @@ public final class Logins {
         }
         if (revocations.contains(new Identity(Scope.TRADE, Integer.toString(login.account), login.keySerial))) {
             return Outcome.REVOKED_KEY;
+        }
+        if (state.venue.hasRules6() && revocations.isRetired(Scope.TRADE, login.secret)) {
+            return Submission.RETIRED_SECRET;
         }
         if (brokers.hold(login.account)) {
             return Outcome.FENCED;
@@ -271,6 +278,10 @@ public final class Logins {
                 owedBeforeRestore.set(slot, owedBeforeRestore(slot, login));
             }
         }
+        if (state.venue.hasRules6() && login.secret != secretOf(slot)) {
+            secrets.grow(slot + 1);
+            secrets.set(slot, login.secret);
+        }
         long session = accounts.detail(slot, Accounts.LOGINS) + 1;
         long latest = accounts.detail(slot, Accounts.TOKEN);
         if (!isSameClient(login.token, latest)) {
@@ -323,6 +334,25 @@ public final class Logins {
         if (accounts.get(slot, Accounts.SESSION) != 0 && accounts.detail(slot, Accounts.KEY_SERIAL) == keySerial) {
             expel(slot, Outcome.REVOKED_KEY);
         }
+    }
+
+    /** Ends the sessions of a retired secret, if that is what the revoked identity stands for. Their gateways may not hear of it in time. */
+    public void onRetired(Identity origin) {
+        long ofTraders = origin.secretNumberFor(Scope.TRADE);
+        boolean ofWatchers = origin.secretNumberFor(Scope.WATCH) != 0;
+        for (int slot = 1; (ofTraders != 0 || ofWatchers) && slot <= accounts.lastSlot(); slot++) {
+            if (ofWatchers && accounts.has(slot, Accounts.DESCRIBES_ORDERS)) {
+                // Its watchers then ask about their keys.
+                reporter.shutOut(Kind.SESSION_ENDED, accounts.getInt(slot, Accounts.ID), 0, Outcome.REVOKED_KEY);
+            } else if (!ofWatchers && secretOf(slot) == ofTraders && accounts.get(slot, Accounts.SESSION) != 0) {
+                expel(slot, Submission.RETIRED_SECRET);
+            }
+        }
+        brokers.onRetired(origin.secretNumberFor(Scope.BROKER));
+    }
+
+    private long secretOf(int slot) {
+        return slot < secrets.length() ? secrets.get(slot) : 0;
     }
 
     private int onGatewayLost(long gateway, int afterSlot) {

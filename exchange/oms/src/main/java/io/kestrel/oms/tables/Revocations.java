@@ -1,5 +1,6 @@
 package io.kestrel.oms.tables;
 
+import io.kestrel.platform.Scope;
 import static io.kestrel.oms.tables.RefusedException.refuseIf;
 
 import io.kestrel.oms.memory.Fingerprint;
@@ -79,6 +80,11 @@ public final class Revocations {
 
     public boolean contains(Identity key) {
         return keys.size() > 0 && fingerprint(key).findIn(index) != Pool.NONE;
+    }
+
+    /** See {@link Identity#secretNumberFor}. */
+    public boolean isRetired(Scope scope, long secret) {
+        return secret != 0 && keys.size() > 0 && contains(Identity.origin(scope, secret));
     }
 
     public long bytes() {

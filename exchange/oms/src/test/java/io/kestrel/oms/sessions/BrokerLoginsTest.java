@@ -206,6 +206,41 @@ class BrokerLoginsTest {
                 .hasSize(1);
     }
 
+    @Test
+    void aRetirementEndsAndRefusesTheBrokersOfItsSecret() {
+        oms.submit(batch -> Submission.brokerLogin(batch, KEY, KEY, 1, ANN, ANN, TAKE_OVER, 1, 7));
+        long ticket = oms.reports().get(0).session;
+        oms.apply(new OmsChange.Revoke(Identity.origin(Scope.BROKER, 8)));
+        oms.apply(new OmsChange.Revoke(Identity.origin(Scope.TRADE, 7)));
+        assertThat(send(ticket, 1_001, 1)).containsExactly(Report.Kind.REFUSED);
+
+        oms.apply(new OmsChange.Revoke(Identity.origin(Scope.BROKER, 7)));
+
+        assertThat(send(ticket + 1, 1_001, 2)).containsExactly(Report.Kind.SESSION_ENDED);
+        for (long secret : new long[] {7, 9}) {
+            oms.submit(batch -> Submission.brokerLogin(batch, KEY, KEY, 1, BOB, BOB, TAKE_OVER, 1_000, secret));
+        }
+        assertThat(oms.reports()).map(report -> report.kind).containsExactly(Report.Kind.LOGIN_REFUSED, Report.Kind.LOGGED_IN);
+    }
+
+    @Test
+    void andLikewiseItsTradersAndWatchers() {
+        oms.submit(batch -> Submission.login(batch, 1_001, ANN, 1, 1, TAKE_OVER, 0, 0, 0, 7));
+        oms.submit(batch -> Submission.login(batch, 1_002, ANN, 1, 1, TAKE_OVER, 0, 0, 0, 8));
+        oms.command(TestOms.NODE, new OmsCall.DescribeOrders(1_003, 0));
+        oms.reports();
+
+        oms.apply(new OmsChange.Revoke(Identity.origin(Scope.TRADE, 7)));
+        oms.submit(batch -> Submission.login(batch, 1_001, ANN + 1, 1, 1, 0, 0, 0, 0, 7));
+        oms.apply(new OmsChange.Revoke(Identity.origin(Scope.WATCH, 7)));
+
+        assertThat(oms.reports())
+                .map(report -> report.kind + " " + report.account)
+                .containsExactly("SESSION_ENDED 1001", "LOGIN_REFUSED 1001", "SESSION_ENDED 1003");
+        assertThat(oms.query(new OmsCall.GetWatch(1_003, 1, 7), OmsReply.Watch.class).outcome()).isEqualTo(Submission.RETIRED_SECRET);
+        assertThat(oms.query(new OmsCall.GetWatch(1_003, 1, 8), OmsReply.Watch.class).outcome()).isEqualTo(Outcome.ACCEPTED);
+    }
+
     private void brokerComesAndGoes(long request) {
         send(login(1_001, 1_100, ANN + 1, TAKE_OVER).session, 1_001, request);
         oms.apply(new OmsChange.Revoke(BROKER));

@@ -271,7 +271,7 @@ class TraderPortTest {
         var logon = new TraderMessage.Logon(
                 TraderMessage.VERSION, TraderMessage.Logon.token(9, 1), true, false, 0, 0, false, 5_000);
         Session session =
-                floor.sessions().logOn(new Identity(scope, "" + FIRST_ACCOUNT, 1), logon, port, floor.gatewayNs());
+                floor.sessions().logOn(new Identity(scope, "" + FIRST_ACCOUNT, 1), Identity.origin(scope, 1), logon, port, floor.gatewayNs());
         floor.await("it is logged on", () -> !port.messages.isEmpty());
         return session;
     }
