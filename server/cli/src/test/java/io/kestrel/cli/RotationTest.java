@@ -115,6 +115,19 @@ class RotationTest {
                     "the ledger", status -> status.node("ledger-1").role().equals("serving"));
             assertThat(old.awaitStatus("any", status -> true).node("ledger-1").role())
                     .isNotEqualTo("serving");
+
+            // A replica that still has the old secret, and knows of no retirement.
+            try {
+                old.ok("start oms-1-a");
+                for (int attempt = 0; attempt < 3; attempt++) {
+                    assertThat(old.awaitStatus("the replica", status -> status.node("oms-1-a").role().equals("recovering"))
+                                    .node("ledger-1")
+                                    .role())
+                            .isNotEqualTo("serving");
+                }
+            } finally {
+                old.ok("stop oms-1-a");
+            }
         }
     }
 
