@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.client.RevokedKeys;
 import io.kestrel.bus.BusMachine;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Tuning;
@@ -64,6 +65,7 @@ import java.util.stream.Stream;
 public final class Node {
     private final Platform platform;
     private final ClusterConfig config;
+    private final Key key;
     private final Buffers buffers;
     private final Proposer proposer;
     private final MachineAdapter adapter;
@@ -97,6 +99,7 @@ public final class Node {
             throws IOException {
         this.platform = platform;
         this.config = config;
+        this.key = key;
         ReplicaSettings settings = settings(config, name);
         String group = settings.group();
         Tuning tuning = config.tuning();
@@ -177,6 +180,9 @@ public final class Node {
     /** For a cluster that an operator sets up and repairs, which is every one but a warm-up's or a simulated one. */
     public Node awaitingSetup() throws IOException {
         program.awaitSetup();
+        if (program.mayHaveBeenAdded()) {
+            revocations.earlier.follow(new RevokedKeys(platform, config.members("oms-1"), key), program::isSetUp, platform.nanoTime());
+        }
         return this;
     }
 
@@ -296,6 +302,7 @@ public final class Node {
     private void lookAtMachine(long nowNs) {
         if (replica.isMachineAtRest()) {
             program.survey(nowNs);
+            revocations.earlier.poll(nowNs);
             rules.poll(nowNs);
             roll.poll(nowNs);
             program.lookAtMachine(nowNs, lead.isHeld());

@@ -123,4 +123,14 @@ public interface Program extends Routes.Router {
     default long standbyLagNs() {
         return 0;
     }
+
+    /** Whether the group may be younger than some revocations. A bus group sees to those itself. */
+    default boolean mayHaveBeenAdded() {
+        return false;
+    }
+
+    /** Whether such a group's machine has something that setup gives only after those revocations. */
+    default boolean isSetUp() {
+        return true;
+    }
 }

@@ -61,6 +61,17 @@ public final class MatchingProgram implements Program {
     }
 
     @Override
+    public boolean mayHaveBeenAdded() {
+        return Streams.source(node.group()) > 1;
+    }
+
+    /** It is sent nothing before it has an instrument. */
+    @Override
+    public boolean isSetUp() {
+        return !node.adapter().inputs().isEmpty();
+    }
+
+    @Override
     public void onLeadChanged() {
         silences.onLeadChanged();
         times.onLeadChanged();

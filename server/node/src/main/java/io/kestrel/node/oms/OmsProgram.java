@@ -1,5 +1,6 @@
 package io.kestrel.node.oms;
 
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.LedgerQuorum;
 import io.kestrel.config.NodeConfig;
@@ -138,6 +139,17 @@ public final class OmsProgram implements Program {
         if (leading) {
             input.poll(machine(), nowNs);
         }
+    }
+
+    @Override
+    public boolean mayHaveBeenAdded() {
+        return number > 1;
+    }
+
+    @Override
+    public boolean isSetUp() {
+        return OmsReply.CODEC.decode(machine().onQuery(OmsCall.CODEC.encode(new OmsCall.GetVenue()))) instanceof OmsReply.Venue venue
+                        && venue.supplyCap() > 0;
     }
 
     @Override

@@ -18,6 +18,8 @@ public final class KnownRevocations {
     /** With no word from a leader for so long, requests are refused instead of waiting. */
     private static final long ALONE_NS = 5_000_000_000L;
 
+    public final EarlierRevocations earlier = new EarlierRevocations();
+
     private final Platform platform;
     private final Lag lag;
     private final MachineAdapter adapter;
@@ -48,7 +50,7 @@ public final class KnownRevocations {
 
     /** Any thread may ask. */
     public boolean contains(Identity key) {
-        return applied.contains(key) || logged.contains(key);
+        return applied.contains(key) || logged.contains(key) || earlier.contains(key);
     }
 
     boolean contains(Link link) {
@@ -90,6 +92,7 @@ public final class KnownRevocations {
         // A recovering node refuses subscriptions anyway, and calls and blocks go through a majority.
         return (message instanceof NodeMessage.Control
                         || message instanceof NodeMessage.GetStatus
+                        || (message instanceof NodeMessage.Call && earlier.areAwaited())
                         || (message instanceof NodeMessage.Subscribe
                                 && !lag.replica().isRecovering()))
                 && !areKnownFor(key, arrivedNs);
@@ -117,7 +120,7 @@ public final class KnownRevocations {
         // After a freeze it has yet to try.
         heardNs = nowNs - lookedNs > Identity.REVOCATION_DELAY_NS ? nowNs : heardNs;
         lookedNs = nowNs;
-        Lag.Horizon latest = lag.horizon();
+        Lag.Horizon latest = earlier.areAwaited() ? null : lag.horizon();
         if (latest != null && latest.asOfNs() - heardNs > 0) {
             heardNs = latest.asOfNs();
         }

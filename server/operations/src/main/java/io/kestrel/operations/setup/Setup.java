@@ -28,10 +28,11 @@ public final class Setup {
         new StreamStarts(cluster).open();
         Newcomers newcomers = new Newcomers(cluster);
         newcomers.startReading();
+        // A matching group that has an instrument counts as having them.
+        newcomers.copyRevocations();
         Venue venue = cluster.venue();
         venue.listNumberedInstruments(cluster.config().instruments());
         newcomers.copySettings();
-        newcomers.copyRevocations();
         buses.finishSetup();
         new LastPrices(cluster).seedAfterStart();
         new SmallerShares(cluster).requireNewSharesFree();
