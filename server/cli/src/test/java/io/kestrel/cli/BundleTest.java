@@ -90,6 +90,7 @@ class BundleTest {
             }
             host.ok("stop gateway-1");
             local.ok("bundle gateway-1 --serial 2 --to " + hostDir);
+            local.run("bundle gateway-1 --serial 1 --to " + hostDir).failedWith(2, "serial 1 of gateway-1 is revoked");
             host.ok("start gateway-1");
             local.ok("await gateway-1");
             try (TestTrader trader = new TestTrader(cluster, cluster.tradeKey(1))) {

@@ -1,5 +1,8 @@
 package io.kestrel.cli.access;
 
+import io.kestrel.client.KestrelException;
+import java.time.Duration;
+import java.util.ArrayList;
 import io.kestrel.cli.common.ClusterCommand;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
@@ -41,10 +44,17 @@ public final class BundleCommand extends ClusterCommand {
             throw new IllegalArgumentException("--serial must be from 1 to 999999999");
         }
         Bundle bundle = new Bundle(cluster, nodes);
+        List<Identity> keys = new ArrayList<>();
         for (NodeConfig node : nodes) {
             if (serial != null && !node.needsSecret()) {
-                Serials.note(cluster, new Identity(OwnKeys.scopeOf(node), node.name(), serial));
+                keys.add(new Identity(OwnKeys.scopeOf(node), node.name(), serial));
             }
+        }
+        if (!keys.isEmpty()) {
+            requireUnrevoked(cluster, keys);
+        }
+        for (Identity key : keys) {
+            Serials.note(cluster, key);
         }
         bundle.issueKeys(serial == null ? OptionalInt.empty() : OptionalInt.of(serial));
         bundle.writeTo(folder).forEach(System.out::println);
@@ -55,6 +65,22 @@ public final class BundleCommand extends ClusterCommand {
                             node -> System.err.println(
                                     "kestrel: " + node.name()
                                             + " is bundled with a replica, so a break-in there exposes the cluster's secret; give it a host or a user of its own"));
+        }
+    }
+
+    /** A bundle may be needed to start the cluster, so one that does not answer is no obstacle. */
+    private static void requireUnrevoked(Cluster cluster, List<Identity> keys) {
+        List<Identity> revoked;
+        try {
+            revoked = cluster.venue().groups().get(0).within(Duration.ofSeconds(10)).revocations();
+        } catch (KestrelException e) {
+            System.err.println("kestrel: cannot check that this serial is not revoked: " + e.getMessage());
+            return;
+        }
+        for (Identity key : keys) {
+            if (revoked.contains(key)) {
+                throw new IllegalArgumentException("serial " + key.serial() + " of " + key.subject() + " is revoked; give a new --serial");
+            }
         }
     }
 }
