@@ -8,4 +8,4 @@ Listed by a model that read [X2's table](bug-x2-unread-pongs.md).
 
 **Cost.** A sum over the holder's links for each answer. Orders do not pass there.
 
-**Test.** `StatusDeskTest` left 8 MiB over eight links without the fix. The ledger's bound has no test of its own, and neither was staged on real processes.
+**Test.** `StatusDeskTest` left 8 MiB over eight links without the fix. `LedgerPortTest` is the same for a ledger. Neither was staged on real processes.

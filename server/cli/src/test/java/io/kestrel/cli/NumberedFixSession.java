@@ -29,12 +29,16 @@ final class NumberedFixSession implements AutoCloseable {
     private int nextSent;
 
     NumberedFixSession(Cluster cluster, int account, int nextSent) throws IOException {
+        this(cluster, account, nextSent, "8014=0");
+    }
+
+    NumberedFixSession(Cluster cluster, int account, int nextSent, String logonFields) throws IOException {
         NodeConfig gateway = cluster.config().node("gateway-1");
         this.socket = new Socket(gateway.address().host(), gateway.ports().fix());
         this.in = new BufferedInputStream(socket.getInputStream());
         this.nextSent = nextSent;
         socket.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
-        send("A", "98=0 108=120 8014=0 554=" + Keys.format(cluster.tradeKey(account)));
+        send("A", "98=0 108=120 " + logonFields + " 554=" + Keys.format(cluster.tradeKey(account)));
     }
 
     int nextSent() {
