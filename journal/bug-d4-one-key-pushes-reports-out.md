@@ -12,13 +12,21 @@
 
 **Cost.** An account that has used up its burst clears late requests at its steady rate, and its cancels wait behind them. Each round reads the clock once more.
 
-**Left open.** Reports are trimmed by size, and shares count requests.
+## Brokers and long IDs
 
-- A broker's key has the share of 32 accounts, so it turns 1 GiB over in about 40 s. `SubmitterTest.aBrokerNeedsMinutesToPushOthersReportsOut` is expected to fail.
-- By arithmetic, client order IDs of 64 characters triple an account's reports, and it then needs under 2 minutes.
+Reports were trimmed by size, and shares counted requests. A broker's key has the share of 32 accounts, so it turned 1 GiB over in about 40 s. By arithmetic, client order IDs of 64 characters triple an account's reports.
 
-| Option | Why it was not built |
+| Option | Result |
 | --- | --- |
-| Keep reports for 15 minutes, whatever their size | A broker's 447,000 requests a second would need 26 GB on each replica. A stream's budget is 10 GiB, so one key could stop the venue |
-| Count bytes, and give a broker one account's share | It withdraws the promised rates: a broker would get a 32nd of its own, and an account with long IDs a third |
-| Trim each key's reports by themselves | It is the only way to keep both promises. But a stream loses only its start, and cursors, snapshots and backups rest on that |
+| Keep 15 minutes, whatever their size | Not built. 447,000 requests a second need 26 GB on each replica, and a stream's budget is 10 GiB |
+| Give a broker one account's share | Not built. A broker for a million accounts would get 14,000 requests a second |
+| Trim each key's reports by themselves | Not built. A stream loses only its start, and cursors and repairs rest on that |
+| **Keep 15 minutes within the stream's budget, and pace a broker to fit** | Chosen (`ReportRetention`) |
+
+Only a group with a broker keeps more, so other venues use no more disk. The extra reports must never be what stops a venue. They take at most half of the leader's spare room, and go at once if any member is short.
+A member that has restarted does not know their ages, and takes them all for young. A client order ID now counts towards the share. Another gateway cannot know the IDs, so it assumes the longest.
+
+**Tests.** `BrokerSessionsTest.aBrokerPushesOutNoReportsUnlessTheyAreOldOrADiskIsShort`, and in `SubmitterTest`, `aBrokerNeedsMinutesToPushOthersReportsOut`, which was expected to fail, and `theLongestClientOrderIdsCountThreeTimes`. The default sizes were not run on real processes.
+
+**Cost.** By default a broker key's steady rate falls from 447,000 to 140,000 requests a second. A budget of 32 GiB brings it back. Its group may keep 7.5 GiB of reports in place of 1, which a rebuilt member also fetches.
+Once its burst is spent, an account with IDs of 16 characters gets 9,300 requests a second in place of 14,000. A key that is divided very unevenly among 16 sessions gets up to 46 32nds of its rate, and so needs 10 minutes.

@@ -32,6 +32,11 @@ public record Tuning(
         return kafka.isEmpty() ? DEFAULT : DEFAULT.with(DEFAULT.electionTimeoutMs, KAFKA_TRIM_MARGIN_MS);
     }
 
+    /** The room for reports in a group with a broker, where the latest 15 minutes are kept too. A broker's 32 shares fill it in that time. */
+    public long mostReportBytes() {
+        return Math.max(reportRetentionBytes, Math.min(24 * reportRetentionBytes, streamBudgetBytes / 4 * 3));
+    }
+
     public Tuning withElectionTimeoutMs(long timeoutMs) {
         return with(timeoutMs, trimMarginMs);
     }

@@ -160,6 +160,11 @@ public final class OmsMachine implements Machine {
         return matching.deadlinesAheadMs(matchingGroup);
     }
 
+    /** Whether a broker key has claimed any of its accounts. */
+    public boolean hasBrokers() {
+        return sessions.brokers.hasClaims();
+    }
+
     public long openOrders() {
         return state.orders.count();
     }

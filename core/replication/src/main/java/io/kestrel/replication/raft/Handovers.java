@@ -52,6 +52,12 @@ public final class Handovers {
                 : candidacy.ownDiskPressure();
     }
 
+    /** Whether any member is short of room, as far as this node knows. */
+    public boolean isAnyDiskShort() {
+        return candidacy.ownDiskPressure() != Pressure.NONE
+                || (roles.current() instanceof Leader leader && leader.succession.isAFollowersDiskShort());
+    }
+
     /** A count that rises while packets from this node's leader are being lost. */
     public long lostPackets() {
         return candidacy.lostPackets;

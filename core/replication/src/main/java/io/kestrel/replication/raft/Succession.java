@@ -154,6 +154,10 @@ final class Succession {
         return isEligible(follower) && backlogNs(follower) < applier.backlogNs() + timeoutNs / 2;
     }
 
+    boolean isAFollowersDiskShort() {
+        return followers.stream().anyMatch(follower -> !follower.fitness.equals(PeerMessage.Fitness.UNKNOWN) && follower.fitness.disk() != Pressure.NONE);
+    }
+
     /** What the disks allow: those of a majority, and this node's own unless a follower with more room can lead. */
     Pressure diskPressure() {
         Pressure own = candidacy.ownDiskPressure();

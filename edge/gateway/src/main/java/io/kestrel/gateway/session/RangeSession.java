@@ -219,8 +219,9 @@ public final class RangeSession extends BaseSession {
     }
 
     void join(List<OmsGroup> groups) {
-        int weight = (int) Math.max(1, Math.min(KEY_WEIGHT, keyRange.size()) * (long) range.size() / keyRange.size());
-        AccountShare share = AccountShare.ofBroker(sessions.platform, sessions.retentionBytes, weight);
+        int keyWeight = Math.min(KEY_WEIGHT, keyRange.size());
+        int weight = (int) Math.max(1, keyWeight * (long) range.size() / keyRange.size());
+        AccountShare share = AccountShare.ofBroker(sessions.platform, sessions.tuning, weight, keyWeight);
         for (OmsGroup group : groups) {
             boolean isOwn = IntStream.rangeClosed(range.first(), range.last())
                     .anyMatch(account -> sessions.ranges.groupOf(account) == group.number);

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.session;
 
+import io.kestrel.config.Tuning;
 import io.kestrel.client.Timers;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
@@ -39,7 +40,7 @@ public final class Sessions {
     final Traffic traffic;
     final Relief relief;
     final RangePlacement ranges;
-    final long retentionBytes;
+    final Tuning tuning;
 
     private final Timers timers = new Timers();
     private final List<OmsGroup> groups = new ArrayList<>();
@@ -53,7 +54,7 @@ public final class Sessions {
         this.traffic = new Traffic(platform);
         this.nodeKey = nodeKey;
         this.polledNs = platform.nanoTime();
-        this.retentionBytes = config.tuning().reportRetentionBytes();
+        this.tuning = config.tuning();
         this.relief = new Relief(platform, nodeKey);
         this.ranges = new RangePlacement(platform, groups, placement);
         onGrowth(config);
@@ -159,7 +160,7 @@ public final class Sessions {
     }
 
     AccountShare shareOf(int account) {
-        return shares.computeIfAbsent(account, key -> new AccountShare(platform, retentionBytes));
+        return shares.computeIfAbsent(account, key -> new AccountShare(platform, tuning.reportRetentionBytes()));
     }
 
     /** One trader's share of the memory for unread reports. */

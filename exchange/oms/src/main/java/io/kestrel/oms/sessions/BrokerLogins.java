@@ -83,6 +83,10 @@ public final class BrokerLogins {
         secrets = new ShortTable(state.sinceRules6, 2);
     }
 
+    public boolean hasClaims() {
+        return claims.size() > 0;
+    }
+
     /** Whether only brokers may trade for the account. */
     public boolean hold(int accountId) {
         for (int claim = 0; claim < claims.size(); claim++) {

@@ -1,5 +1,6 @@
 package io.kestrel.node.oms;
 
+import org.jspecify.annotations.Nullable;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.LedgerQuorum;
@@ -52,6 +53,7 @@ public final class OmsProgram implements Program {
     private final List<ResultIntake> intakes = new ArrayList<>();
 
     private long recordedId;
+    private @Nullable ReportRetention retention;
 
     public OmsProgram(CommonParts node) {
         this.node = node;
@@ -79,7 +81,7 @@ public final class OmsProgram implements Program {
     public Route routeOf(MessageBuffer buffer) {
         return switch (Streams.kind(buffer.name())) {
             case "orders" -> toMatching(buffer, Streams.destination(buffer.name()));
-            case "reports" -> routes.retained(buffer).apart();
+            case "reports" -> retained(buffer);
             case "requests" -> untilRecorded(buffer);
             case "trades" -> routes.toBus(buffer, new Holdback(intakes));
             default -> routes.toBus(buffer);
@@ -134,6 +136,9 @@ public final class OmsProgram implements Program {
     @Override
     public void lookAtMachine(long nowNs, boolean leading) {
         recordedId = machine().recordedId();
+        if (retention != null) {
+            retention.poll(machine().hasBrokers(), nowNs);
+        }
         clockReturns.poll(machine(), nowNs, leading);
         deadlines.poll(machine(), nowNs, leading);
         if (leading) {
@@ -240,6 +245,11 @@ public final class OmsProgram implements Program {
     @Override
     public long standbyLagNs() {
         return node.standby().lagNs();
+    }
+
+    private Route retained(MessageBuffer reports) {
+        retention = new ReportRetention(node, reports);
+        return new Route(reports, node.proposer(), retention::unneededId, retention::unneededId).apart();
     }
 
     private Route toMatching(MessageBuffer orders, int group) {

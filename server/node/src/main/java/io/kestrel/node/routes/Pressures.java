@@ -44,6 +44,10 @@ public final class Pressures {
                         + ((2 * reserveBytes()) >> 20);
     }
 
+    public boolean isAnyDiskShort() {
+        return handovers.isAnyDiskShort();
+    }
+
     public Pressure ofGroupsDisks() {
         return handovers.groupDiskPressure();
     }

@@ -289,7 +289,7 @@ class BrokerSessionsTest {
 
     @Test
     void trimmedReportsAndACursorOfAnotherEpochAreCalledLost() {
-        TradingFloor floor = new TradingFloor(1, 64 << 10);
+        TradingFloor floor = new TradingFloor(1, 4 << 10);
         Desk earlier = ready(floor, PATIENT);
         BrokerCursor old = earlier.session.cursor();
         trade(floor.world, List.of(earlier), 600);
@@ -306,6 +306,30 @@ class BrokerSessionsTest {
         }
         BrokerOptions ahead = PATIENT.withResumeAfter(BrokerCursor.parse("1.0." + 2 * endId));
         assertThat(new Desk(floor, KEY, ahead, WATCHED).awaitEnd()).isEqualTo(CloseCause.AHEAD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "time", "disk"})
+    void aBrokerPushesOutNoReportsUnlessTheyAreOldOrADiskIsShort(String cause) {
+        TradingFloor floor = new TradingFloor(1, 64 << 10);
+        Desk busy = ready(floor, PATIENT.withAccounts(200, 300));
+        trade(floor.world, List.of(busy), 600);
+        busy.awaitAnswers();
+        floor.world.runFor(2 * World.SECONDS);
+        Group group = floor.exchange.group("oms-1");
+        SimHost leader = floor.exchange.awaitLeader(group).host();
+        if (cause.equals("disk")) {
+            group.hosts().stream().filter(host -> !host.equals(leader)).limit(1).forEach(host -> host.disk().setNearlyFull(true));
+        } else if (cause.equals("time")) {
+            floor.world.hosts().forEach(SimHost::pause);
+            floor.world.runFor(900 * World.SECONDS);
+            floor.world.hosts().forEach(SimHost::resume);
+        }
+        floor.world.runFor(5 * World.SECONDS);
+
+        Desk other = ready(floor, PATIENT.withAccounts(400, 400).withResumeAfter(BrokerCursor.START));
+        floor.world.runFor(World.SECONDS);
+        assertThat(other.losses).isEqualTo(cause.equals("nothing") ? 0 : 1);
     }
 
     @Test

@@ -17,6 +17,9 @@ public final class AccountShare {
     /** About what the reports of a request take: its answer, and the end of an order. */
     private static final long REPORT_BYTES_PER_REQUEST = 64;
 
+    /** With the longest client order ID. */
+    private static final int MOST_WEIGHT_OF_A_REQUEST = 3;
+
     /** An account may write this part of the retained reports at once, and as much again in each period. */
     private static final int RETENTION_PARTS = 4;
 
@@ -40,16 +43,17 @@ public final class AccountShare {
     private final long burstNs;
     private long countedRequest;
     private long countedNs;
+    private long uncountedBytes;
     private long staysUntilNs;
 
     public AccountShare(Platform platform, long retentionBytes) {
-        this(platform, retentionBytes, 1);
+        this(platform, retentionBytes, 1, 1);
     }
 
-    private AccountShare(Platform platform, long retentionBytes, int weight) {
+    private AccountShare(Platform platform, long retentionBytes, int weight, double slowdown) {
         this.weight = weight;
         long burstRequests = Math.max(1, retentionBytes / RETENTION_PARTS / REPORT_BYTES_PER_REQUEST);
-        this.requestNs = Math.max(1, Math.min(MOST_REQUEST_NS, RETENTION_PERIOD_NS / burstRequests) / weight);
+        this.requestNs = Math.max(1, (long) (slowdown * Math.min(MOST_REQUEST_NS, RETENTION_PERIOD_NS / burstRequests)) / weight);
         this.burstNs = Math.max(5 * SECOND_NS, Math.min(RETENTION_PERIOD_NS, burstRequests * requestNs));
         this.requests = new Allowance(platform.nanoTime(), burstNs, MOST_REQUEST_DEBT_NS);
         this.countedNs = platform.nanoTime();
@@ -59,9 +63,13 @@ public final class AccountShare {
         this.waste = new Allowance(platform.nanoTime(), 5 * SECOND_NS, 2 * SECOND_NS);
     }
 
-    /** The share of so many accounts, for one session of a broker. It starts with no requests saved up, so moving earns none. */
-    public static AccountShare ofBroker(Platform platform, long retentionBytes, int weight) {
-        AccountShare share = new AccountShare(platform, retentionBytes, weight);
+    /**
+     * The share of so many of its key's accounts, for one session of a broker. It starts with no requests saved up, so moving earns none.
+     * It gets fewer requests if the key would otherwise fill the room for reports sooner than one account fills the usual part.
+     */
+    public static AccountShare ofBroker(Platform platform, Tuning tuning, int weight, int keyWeight) {
+        double keysBytes = (RETENTION_PARTS - 1.0) / RETENTION_PARTS * keyWeight * tuning.reportRetentionBytes();
+        AccountShare share = new AccountShare(platform, tuning.reportRetentionBytes(), weight, Math.max(1, keysBytes / tuning.mostReportBytes()));
         share.requests.spend(platform.nanoTime(), share.burstNs);
         return share;
     }
@@ -96,6 +104,11 @@ public final class AccountShare {
                 && numbered.outcome != Outcome.NOT_OPEN;
     }
 
+    /** Both reports of a request repeat it. */
+    void onClientOrderId(int length) {
+        uncountedBytes += 2L * length;
+    }
+
     void onWaste() {
         waste.spend(platform.nanoTime(), WASTE_NS / weight);
     }
@@ -116,11 +129,11 @@ public final class AccountShare {
 
     /**
      * Counts what the account has sent through other gateways, beyond its steady rate, so that moving earns no new share.
-     * When it was sent is not known here, so a sixteenth of a whole share is left.
+     * It may have had the longest IDs. When it was sent is not known here, so a sixteenth of a whole share is left.
      */
     public void onLoggedOn(long lastRequest) {
         long nowNs = platform.nanoTime();
-        long elsewhereNs = Math.max(0, lastRequest - countedRequest) * requestNs - (nowNs - countedNs);
+        long elsewhereNs = Math.max(0, lastRequest - countedRequest) * MOST_WEIGHT_OF_A_REQUEST * requestNs - (nowNs - countedNs);
         requests.spend(nowNs, Math.max(0, Math.min(elsewhereNs, burstNs - burstNs / 16)));
         countedRequest = lastRequest;
         countedNs = nowNs;
@@ -130,7 +143,8 @@ public final class AccountShare {
     boolean hasRoomAfter(long answeredRequest) {
         long nowNs = platform.nanoTime();
         if (answeredRequest > countedRequest) {
-            requests.spend(nowNs, (answeredRequest - countedRequest) * requestNs);
+            requests.spend(nowNs, (answeredRequest - countedRequest + uncountedBytes / REPORT_BYTES_PER_REQUEST) * requestNs);
+            uncountedBytes %= REPORT_BYTES_PER_REQUEST;
             countedRequest = answeredRequest;
             countedNs = nowNs;
         }

@@ -301,6 +301,7 @@ public final class Submitter implements GroupLink.Listener {
 
         /** Returns false if paused traders have had more read from them than a gateway will hold. */
         public boolean submit(Request request) {
+            share.onClientOrderId(request.clientOrderId.length());
             if (!queued && turns.isEmpty() && hasRoom() && hasRound()) {
                 int before = batch.length();
                 Submission.request(batch, session, request);

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.session.submit;
 
+import io.kestrel.config.Tuning;
 import static io.kestrel.simulator.world.World.MILLIS;
 import static io.kestrel.simulator.world.World.SECONDS;
 import static java.util.Objects.requireNonNull;
@@ -174,19 +175,27 @@ class SubmitterTest {
         assertThat(flood.applied).isBetween(100_000L, 50_000 + 10 * 11_000L);
     }
 
-    /** Reports are trimmed by size, and a broker's key has the share of 32 accounts. A request's reports take about 64 bytes. */
+    /** A request's reports take about 64 bytes. Only the first rounds go faster. */
     @Test
     void aBrokerNeedsMinutesToPushOthersReportsOut() {
-        Trader broker = new Trader(1_000_000, AccountShare.ofBroker(requireNonNull(gateway), RETENTION_BYTES, 32));
+        Trader broker = new Trader(1_000_000, AccountShare.ofBroker(requireNonNull(gateway), Tuning.DEFAULT, 32, 32));
 
         trade(1);
 
-        KnownBug.expectFailure(
-                "D4",
-                "seconds of reports",
-                () -> assertThat(RETENTION_BYTES / (64 * broker.applied))
-                        .as("seconds of reports")
-                        .isGreaterThan(450));
+        assertThat(Tuning.DEFAULT.mostReportBytes() / (64 * broker.applied)).as("seconds of reports").isBetween(850L, 1_000L);
+    }
+
+    @Test
+    void theLongestClientOrderIdsCountThreeTimes() {
+        AccountShare share = new AccountShare(requireNonNull(gateway), RETENTION_BYTES);
+        long saved = share.savedRequests();
+
+        for (int request = 1; request <= 1_000; request++) {
+            share.onClientOrderId(64);
+            assertThat(share.hasRoomAfter(request)).isTrue();
+        }
+
+        assertThat(saved - share.savedRequests()).isEqualTo(3_000);
     }
 
     @Test
