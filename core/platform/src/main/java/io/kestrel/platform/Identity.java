@@ -1,8 +1,8 @@
 package io.kestrel.platform;
 
 import java.util.HexFormat;
-import java.util.regex.Pattern;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The public part of a key.

@@ -73,7 +73,8 @@ public sealed interface NodeMessage {
             long attempt,
             Epoch epoch,
             Block block,
-            @Since(6) long leastTimeMs, @Since(6) long steadyMs) implements NodeMessage {
+            @Since(6) long leastTimeMs,
+            @Since(6) long steadyMs) implements NodeMessage {
         public Append(String stream, long attempt, Epoch epoch, Block block) {
             this(stream, attempt, epoch, block, 0, 0);
         }
@@ -215,7 +216,10 @@ public sealed interface NodeMessage {
      * @param steadyMs the gateway's monotonic clock at that moment
      */
     @Tag(48)
-    record Submit(DirectBuffer batch, @Since(6) long timeMs, @Since(6) long steadyMs) implements NodeMessage {
+    record Submit(
+            DirectBuffer batch,
+            @Since(6) long timeMs,
+            @Since(6) long steadyMs) implements NodeMessage {
         public static final int WINDOW_BYTES = 512 << 10;
 
         public Submit(DirectBuffer batch) {

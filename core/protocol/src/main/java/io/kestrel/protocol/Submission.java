@@ -118,7 +118,17 @@ public final class Submission {
     }
 
     /** The same, with the key's {@link #secret}, which only the sixth rules use. */
-    public static void login(Writer batch, int account, long token, int keySerial, long gateway, int options, long lastReport, long nextReportId, long streamId, long secret) {
+    public static void login(
+            Writer batch,
+            int account,
+            long token,
+            int keySerial,
+            long gateway,
+            int options,
+            long lastReport,
+            long nextReportId,
+            long streamId,
+            long secret) {
         begin(batch, Kind.LOGIN)
                 .varint(account)
                 .varint(token)
@@ -127,7 +137,9 @@ public final class Submission {
                 .u8(options)
                 .varint(lastReport)
                 .varint(nextReportId)
-                .varint(streamId).varint(0).varint(secret);
+                .varint(streamId)
+                .varint(0)
+                .varint(secret);
         batch.endMessage();
     }
 
@@ -162,7 +174,16 @@ public final class Submission {
     }
 
     /** The same, with the key's {@link #secret}. */
-    public static void brokerLogin(Writer batch, AccountRange accounts, AccountRange key, int keySerial, long token, long handle, int options, long nextReportId, long secret) {
+    public static void brokerLogin(
+            Writer batch,
+            AccountRange accounts,
+            AccountRange key,
+            int keySerial,
+            long token,
+            long handle,
+            int options,
+            long nextReportId,
+            long secret) {
         begin(batch, Kind.BROKER_LOGIN).varint(accounts.first()).varint(accounts.last());
         batch.varint(key.first()).varint(key.last()).varint(keySerial);
         batch.varint(token).varint(handle).u8(options).varint(nextReportId).varint(secret);

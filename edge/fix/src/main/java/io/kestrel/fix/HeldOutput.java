@@ -1,9 +1,9 @@
 package io.kestrel.fix;
 
-import java.util.function.LongSupplier;
 import io.kestrel.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quickfix.Responder;
 

@@ -1,6 +1,5 @@
 package io.kestrel.fix;
 
-import io.kestrel.testkit.KnownBug;
 import static io.kestrel.protocol.Report.Kind.ACCEPTED;
 import static io.kestrel.protocol.Report.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Restores;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.testkit.KnownBug;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -280,7 +280,8 @@ class FixSessionTest {
     void alsoIfTheFirmWasAwayForAboutAsLong() throws Exception {
         long leftMs = timeLeftAtTheNextLogon(61_000, 60_000);
 
-        KnownBug.expectFailure("heart-3", "time left", () -> assertThat(leftMs).as("time left").isNegative());
+        KnownBug.expectFailure(
+                "heart-3", "time left", () -> assertThat(leftMs).as("time left").isNegative());
     }
 
     /** Of a request with 5 s to live, which was stored and never applied. */

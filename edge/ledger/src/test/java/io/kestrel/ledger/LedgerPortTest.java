@@ -1,10 +1,11 @@
 package io.kestrel.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.platform.Identity;
-import io.kestrel.platform.Scope;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.NodeMessage;
 import java.lang.reflect.Proxy;
 import org.agrona.DirectBuffer;
@@ -15,7 +16,10 @@ class LedgerPortTest {
 
     @SuppressWarnings("NullAway") // That question needs neither the ledger nor a worker.
     private final LedgerPort port = new LedgerPort(
-            (Platform) Proxy.newProxyInstance(Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (self, method, arguments) -> null),
+            (Platform) Proxy.newProxyInstance(
+                    Platform.class.getClassLoader(),
+                    new Class<?>[] {Platform.class},
+                    (self, method, arguments) -> null),
             null,
             new Ledger.Revocations(key -> false, () -> true));
 

@@ -1,7 +1,5 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.Submission;
-import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.admin.Treasury;
 import io.kestrel.oms.funds.Receipts;
 import io.kestrel.oms.memory.RecordList;
@@ -9,6 +7,7 @@ import io.kestrel.oms.memory.UsedIds;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.output.TradingStates;
+import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.tables.Accounts;
 import io.kestrel.oms.tables.Holdings;
 import io.kestrel.oms.tables.Occupancy;
@@ -32,13 +31,13 @@ import io.kestrel.protocol.OmsReply.Stage;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.state.Pool;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Answers queries. They run on the thread that takes orders, so each page is a bounded piece of work. */

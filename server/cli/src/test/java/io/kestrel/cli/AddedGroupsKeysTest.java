@@ -1,14 +1,15 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.kestrel.operations.Cluster;
+
 import io.kestrel.client.Connections;
+import io.kestrel.client.KestrelException;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.growth.Growth;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.operations.growth.Growth;
-import io.kestrel.client.KestrelException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +30,9 @@ class AddedGroupsKeysTest {
 
             try (Cluster grown = local.open()) {
                 askForAKey(grown, "staying");
-                assertThatThrownBy(() -> askForAKey(grown, "gone")).isInstanceOf(KestrelException.class).hasMessageContaining("key is revoked");
+                assertThatThrownBy(() -> askForAKey(grown, "gone"))
+                        .isInstanceOf(KestrelException.class)
+                        .hasMessageContaining("key is revoked");
             }
         }
     }
@@ -37,7 +40,9 @@ class AddedGroupsKeysTest {
     private static void askForAKey(Cluster cluster, String admin) throws IOException {
         try (Connections own = new Connections(cluster.key(new Identity(Scope.ADMIN, admin, 1)), Tls.NONE)) {
             own.node(cluster.config().node("matching-2-a").member())
-                    .control(call -> new NodeMessage.IssueKey(call, new Identity(Scope.TRADE, "1", 7)), TestCluster.PATIENCE);
+                    .control(
+                            call -> new NodeMessage.IssueKey(call, new Identity(Scope.TRADE, "1", 7)),
+                            TestCluster.PATIENCE);
         }
     }
 }

@@ -1,16 +1,17 @@
 package io.kestrel.cli;
 
-import io.kestrel.protocol.OmsChange;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.kestrel.operations.Cluster;
-import io.kestrel.operations.Await;
-import io.kestrel.operations.process.NodeProcess;
-import io.kestrel.protocol.Member;
-import io.kestrel.protocol.Report;
-import io.kestrel.platform.real.Tls;
+
 import io.kestrel.client.Trader;
 import io.kestrel.client.TraderListener;
 import io.kestrel.client.TraderOptions;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.process.NodeProcess;
+import io.kestrel.platform.real.Tls;
+import io.kestrel.protocol.Member;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TimeInForce;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,28 +47,47 @@ class InterfacesUnderFaultsTest {
     void noOrderTradesLateOrTwice(@TempDir Path dir) throws Exception {
         try (TestCluster local = new TestCluster(dir).up("");
                 Cluster cluster = local.open();
-                Trader seller = Trader.connect(cluster.config().gatewayAddresses(), cluster.tradeKey(9), Tls.NONE, TraderOptions.DEFAULT.withoutDeadline(), listener)) {
+                Trader seller = Trader.connect(
+                        cluster.config().gatewayAddresses(),
+                        cluster.tradeKey(9),
+                        Tls.NONE,
+                        TraderOptions.DEFAULT.withoutDeadline(),
+                        listener)) {
             for (TimedBuyers.Way way : TimedBuyers.Way.values()) {
-                cluster.venue().groups().get(0).change(new OmsChange.Transfer(way.name(), List.of(new OmsChange.Movement(way.account, 0, FUNDS))));
+                cluster.venue()
+                        .groups()
+                        .get(0)
+                        .change(new OmsChange.Transfer(
+                                way.name(), List.of(new OmsChange.Movement(way.account, 0, FUNDS))));
             }
             local.ok("deposit --account 9 --asset 1 --id stock --amount " + FUNDS);
-            assertThat(seller.sell(1, 1, FUNDS, TimeInForce.GTC).join().isAccepted()).isTrue();
+            assertThat(seller.sell(1, 1, FUNDS, TimeInForce.GTC).join().isAccepted())
+                    .isTrue();
 
             try (TimedBuyers buyers = new TimedBuyers(cluster)) {
                 awaitNewFills(buyers);
                 for (String group : List.of("matching-1", "oms-1")) {
-                    List<String> members = cluster.config().members(group).stream().map(Member::name).toList();
+                    List<String> members = cluster.config().members(group).stream()
+                            .map(Member::name)
+                            .toList();
                     freeze(cluster, members, buyers);
                     String leader = local.leaderOf(group);
                     // The leader is left without its majority.
-                    freeze(cluster, members.stream().filter(name -> !name.equals(leader)).toList(), buyers);
+                    freeze(
+                            cluster,
+                            members.stream()
+                                    .filter(name -> !name.equals(leader))
+                                    .toList(),
+                            buyers);
                     crash(local, List.of(local.leaderOf(group)), buyers);
                 }
                 freeze(cluster, GATEWAYS, buyers);
                 crash(local, GATEWAYS, buyers);
                 buyers.stop();
 
-                assertThat(fills.stream().filter(fill -> fill.timeMs - buyers.sentMs.getOrDefault(fill.quantity, 0L) > LATEST_FILL_MS))
+                assertThat(fills.stream()
+                                .filter(fill ->
+                                        fill.timeMs - buyers.sentMs.getOrDefault(fill.quantity, 0L) > LATEST_FILL_MS))
                         .as("late fills")
                         .isEmpty();
                 assertThat(fills.stream().map(Fill::quantity)).doesNotHaveDuplicates();
@@ -87,7 +107,8 @@ class InterfacesUnderFaultsTest {
         awaitNewFills(buyers);
     }
 
-    private void freeze(Cluster cluster, List<String> nodes, TimedBuyers buyers) throws IOException, InterruptedException {
+    private void freeze(Cluster cluster, List<String> nodes, TimedBuyers buyers)
+            throws IOException, InterruptedException {
         List<NodeProcess> processes = nodes.stream().map(cluster::process).toList();
         try {
             for (NodeProcess process : processes) {
@@ -105,7 +126,9 @@ class InterfacesUnderFaultsTest {
     private void awaitNewFills(TimedBuyers buyers) throws IOException {
         long least = buyers.nextQuantity();
         for (TimedBuyers.Way way : TimedBuyers.Way.values()) {
-            assertThat(Await.until(TestCluster.PATIENCE.multipliedBy(2), () -> fills.stream().anyMatch(fill -> fill.quantity > least && way.hasSent(fill.quantity))))
+            assertThat(Await.until(
+                            TestCluster.PATIENCE.multipliedBy(2),
+                            () -> fills.stream().anyMatch(fill -> fill.quantity > least && way.hasSent(fill.quantity))))
                     .as("a new order fills over %s", way)
                     .isTrue();
         }

@@ -120,7 +120,11 @@ class RotationTest {
             try {
                 old.ok("start oms-1-a");
                 for (int attempt = 0; attempt < 3; attempt++) {
-                    assertThat(old.awaitStatus("the replica", status -> status.node("oms-1-a").role().equals("recovering"))
+                    assertThat(old.awaitStatus(
+                                            "the replica",
+                                            status -> status.node("oms-1-a")
+                                                    .role()
+                                                    .equals("recovering"))
                                     .node("ledger-1")
                                     .role())
                             .isNotEqualTo("serving");

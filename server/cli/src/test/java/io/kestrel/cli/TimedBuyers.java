@@ -1,39 +1,39 @@
 package io.kestrel.cli;
 
-import io.kestrel.protocol.Codec;
-import io.kestrel.operations.Cluster;
-import io.kestrel.platform.Identity;
-import io.kestrel.platform.Scope;
-import io.kestrel.platform.Key;
-import io.kestrel.platform.Link;
-import io.kestrel.platform.real.Tls;
-import io.kestrel.platform.real.Keys;
-import io.kestrel.platform.real.EventLoop;
-import io.kestrel.client.KestrelException;
+import io.kestrel.client.Account;
 import io.kestrel.client.Broker;
 import io.kestrel.client.BrokerListener;
 import io.kestrel.client.BrokerOptions;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.Trader;
-import io.kestrel.client.Account;
 import io.kestrel.client.TraderListener;
 import io.kestrel.client.TraderOptions;
+import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
+import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.EventLoop;
+import io.kestrel.platform.real.Keys;
+import io.kestrel.platform.real.Tls;
+import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TraderMessage;
+import io.kestrel.protocol.Writer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.ArrayList;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
 
 /** A buyer on each interface, who sends orders with a deadline and reconnects. An order's quantity names it, and its interface. */
@@ -121,13 +121,23 @@ final class TimedBuyers implements AutoCloseable {
     }
 
     private void fromJava(Way way) throws IOException, InterruptedException {
-        try (Trader trader = Trader.connect(cluster.config().gatewayAddresses(), cluster.tradeKey(way.account), Tls.NONE, OPTIONS, new TraderListener() {})) {
+        try (Trader trader = Trader.connect(
+                cluster.config().gatewayAddresses(),
+                cluster.tradeKey(way.account),
+                Tls.NONE,
+                OPTIONS,
+                new TraderListener() {})) {
             buyFor(way, trader);
         }
     }
 
     private void fromJavaBroker(Way way) throws IOException, InterruptedException {
-        try (Broker broker = Broker.connect(cluster.config().gatewayAddresses(), brokerKey(way), Tls.NONE, BrokerOptions.DEFAULT.withTrading(OPTIONS), new BrokerListener() {})) {
+        try (Broker broker = Broker.connect(
+                cluster.config().gatewayAddresses(),
+                brokerKey(way),
+                Tls.NONE,
+                BrokerOptions.DEFAULT.withTrading(OPTIONS),
+                new BrokerListener() {})) {
             buyFor(way, broker.account(way.account));
         }
     }
@@ -143,7 +153,10 @@ final class TimedBuyers implements AutoCloseable {
         try (var fix = new NumberedFixSession(cluster, way.account, 1, "141=Y 8014=" + DEADLINE_MS)) {
             fix.readThrough("35=A");
             drain(() -> fix.readThrough(""));
-            buy(way, ORDERS_A_CONNECTION, quantity -> fix.send("D", "11=" + quantity + " 55=I1 54=1 40=2 44=1 59=3 38=" + quantity));
+            buy(
+                    way,
+                    ORDERS_A_CONNECTION,
+                    quantity -> fix.send("D", "11=" + quantity + " 55=I1 54=1 40=2 44=1 59=3 38=" + quantity));
         }
     }
 
@@ -160,8 +173,14 @@ final class TimedBuyers implements AutoCloseable {
             } while (!last.find());
             long[] request = {Long.parseLong(last.group(1))};
             drain(socket::next);
-            buy(way, ORDERS_A_CONNECTION, quantity -> send(socket, "'new','symbol':'I1','side':'buy','tif':'ioc','price':'1','quantity':'" + quantity
-                    + "','request':" + ++request[0] + ",'deadline_ms':" + (System.currentTimeMillis() + DEADLINE_MS) + account));
+            buy(
+                    way,
+                    ORDERS_A_CONNECTION,
+                    quantity -> send(
+                            socket,
+                            "'new','symbol':'I1','side':'buy','tif':'ioc','price':'1','quantity':'" + quantity
+                                    + "','request':" + ++request[0] + ",'deadline_ms':"
+                                    + (System.currentTimeMillis() + DEADLINE_MS) + account));
         }
     }
 
@@ -172,7 +191,11 @@ final class TimedBuyers implements AutoCloseable {
     private void inBinary(Way way, int attempt) throws IOException, InterruptedException, ExecutionException {
         try (EventLoop loop = EventLoop.client("buyer", Tls.NONE, Throwable::printStackTrace)) {
             BinaryBuyer buyer = new BinaryBuyer(attempt);
-            loop.execute(() -> loop.network().connect(cluster.config().gatewayAddresses().get(attempt % 2), cluster.tradeKey(way.account), buyer));
+            loop.execute(() -> loop.network()
+                    .connect(
+                            cluster.config().gatewayAddresses().get(attempt % 2),
+                            cluster.tradeKey(way.account),
+                            buyer));
             Link link = buyer.loggedOn.get();
             buy(way, ORDERS_A_CONNECTION, quantity -> {
                 if (buyer.closed) {
@@ -232,7 +255,8 @@ final class TimedBuyers implements AutoCloseable {
 
         @Override
         public void onOpen(Link link) {
-            link.send(TraderMessage.CODEC.encode(new TraderMessage.Logon(TraderMessage.VERSION, 1L << 40 | attempt, true, false, 0, 0, false, 60_000, 0, false)));
+            link.send(TraderMessage.CODEC.encode(new TraderMessage.Logon(
+                    TraderMessage.VERSION, 1L << 40 | attempt, true, false, 0, 0, false, 60_000, 0, false)));
         }
 
         @Override

@@ -1,7 +1,7 @@
 package io.kestrel.node;
 
-import io.kestrel.client.RevokedKeys;
 import io.kestrel.bus.BusMachine;
+import io.kestrel.client.RevokedKeys;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Tuning;
 import io.kestrel.matching.MatchingMachine;
@@ -181,7 +181,8 @@ public final class Node {
     public Node awaitingSetup() throws IOException {
         program.awaitSetup();
         if (program.mayHaveBeenAdded()) {
-            revocations.earlier.follow(new RevokedKeys(platform, config.members("oms-1"), key), program::isSetUp, platform.nanoTime());
+            revocations.earlier.follow(
+                    new RevokedKeys(platform, config.members("oms-1"), key), program::isSetUp, platform.nanoTime());
         }
         return this;
     }

@@ -155,7 +155,9 @@ final class Succession {
     }
 
     boolean isAFollowersDiskShort() {
-        return followers.stream().anyMatch(follower -> !follower.fitness.equals(PeerMessage.Fitness.UNKNOWN) && follower.fitness.disk() != Pressure.NONE);
+        return followers.stream()
+                .anyMatch(follower -> !follower.fitness.equals(PeerMessage.Fitness.UNKNOWN)
+                        && follower.fitness.disk() != Pressure.NONE);
     }
 
     /** What the disks allow: those of a majority, and this node's own unless a follower with more room can lead. */

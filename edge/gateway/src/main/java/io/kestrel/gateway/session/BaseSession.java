@@ -50,7 +50,13 @@ public abstract sealed class BaseSession permits Session, RangeSession {
 
     private int earlyMessages;
 
-    BaseSession(Sessions sessions, Identity identity, Identity origin, TraderMessage.Logon logon, TraderPort port, long openedNs) {
+    BaseSession(
+            Sessions sessions,
+            Identity identity,
+            Identity origin,
+            TraderMessage.Logon logon,
+            TraderPort port,
+            long openedNs) {
         this.sessions = sessions;
         this.identity = identity;
         this.secret = origin.secretNumberFor(identity.scope());

@@ -1,7 +1,5 @@
 package io.kestrel.gateway.session;
 
-import org.jspecify.annotations.Nullable;
-import io.kestrel.protocol.Outcome;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.gateway.session.reports.Reading;
@@ -10,10 +8,12 @@ import io.kestrel.gateway.session.submit.Submitter;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.BrokerCursor;
 import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TraderMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a broker's session that is in one order-management group. It reads the range's reports by a subscription of its own,
@@ -86,7 +86,8 @@ final class Leg implements Reading.Sink {
                     session.logon.token(),
                     handle,
                     session.logon.takeOver() ? Submission.TAKE_OVER : 0,
-                    group.feed.lastIdBefore(session.openedNs) + 1, session.secret);
+                    group.feed.lastIdBefore(session.openedNs) + 1,
+                    session.secret);
         }
     }
 

@@ -61,11 +61,28 @@ final class OmsGroup {
         this.lease = new Lease(platform.random().nextLong(), submitter, this::call, ledNs);
     }
 
-    void logIn(int account, long token, int keySerial, long secret, int options, long lastReport, long streamId, long openedNs) {
+    void logIn(
+            int account,
+            long token,
+            int keySerial,
+            long secret,
+            int options,
+            long lastReport,
+            long streamId,
+            long openedNs) {
         lease.onLogIn(account, token);
         long unseenId = feed.lastIdBefore(openedNs) + 1;
         Submission.login(
-                submitter.control(), account, token, keySerial, lease.id, options, lastReport, unseenId, streamId, secret);
+                submitter.control(),
+                account,
+                token,
+                keySerial,
+                lease.id,
+                options,
+                lastReport,
+                unseenId,
+                streamId,
+                secret);
     }
 
     void logOut(int account, long token) {

@@ -1,13 +1,12 @@
 package io.kestrel.gateway.session;
 
-import io.kestrel.platform.real.KeyCheck;
-import io.kestrel.protocol.Submission;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.gateway.session.listing.Listings;
 import io.kestrel.gateway.session.submit.AccountShare;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.KeyCheck;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.BrokerCursor;
 import io.kestrel.protocol.CloseCause;
@@ -16,9 +15,9 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TraderMessage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -58,7 +57,12 @@ public final class RangeSession extends BaseSession {
     private int pausedLanes;
 
     RangeSession(
-            Sessions sessions, Identity identity, Identity origin, TraderMessage.BrokerLogon logon, BrokerPort port, long openedNs) {
+            Sessions sessions,
+            Identity identity,
+            Identity origin,
+            TraderMessage.BrokerLogon logon,
+            BrokerPort port,
+            long openedNs) {
         super(sessions, identity, origin, logon.common(), port, openedNs);
         this.brokerPort = port;
         this.asked = logon.cursor();

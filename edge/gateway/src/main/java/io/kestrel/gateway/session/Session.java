@@ -1,6 +1,5 @@
 package io.kestrel.gateway.session;
 
-import io.kestrel.platform.real.KeyCheck;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
@@ -11,6 +10,7 @@ import io.kestrel.gateway.session.submit.AccountShare;
 import io.kestrel.gateway.session.submit.Submitter;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
+import io.kestrel.platform.real.KeyCheck;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
@@ -73,7 +73,13 @@ public final class Session extends BaseSession {
     /** The {@link io.kestrel.gateway.session.submit.LogClock#reign} in which its login was sent. */
     private long loginReign = Long.MAX_VALUE;
 
-    Session(Sessions sessions, Identity identity, Identity origin, TraderMessage.Logon logon, TraderPort port, long openedNs) {
+    Session(
+            Sessions sessions,
+            Identity identity,
+            Identity origin,
+            TraderMessage.Logon logon,
+            TraderPort port,
+            long openedNs) {
         super(sessions, identity, origin, logon, port, openedNs);
         this.watch = identity.scope() == Scope.WATCH ? new Watch(this) : null;
 
@@ -419,7 +425,8 @@ public final class Session extends BaseSession {
                     .logIn(
                             account,
                             logon.token(),
-                            identity.serial(), secret,
+                            identity.serial(),
+                            secret,
                             options,
                             logon.resume() ? logon.lastReport() : Submission.NOT_RESUMING,
                             logon.resume() ? logon.streamId() : 0,

@@ -1,9 +1,9 @@
 package io.kestrel.gateway.session;
 
-import io.kestrel.config.Tuning;
 import io.kestrel.client.Timers;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.config.Tuning;
 import io.kestrel.gateway.session.submit.AccountShare;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
@@ -74,7 +74,8 @@ public final class Sessions {
      * Starts a session for an authenticated key. The port later gets a {@link TraderMessage.LoggedOn} or is closed. Nothing
      * shows when the logon was sent, so it counts as old as its connection, which opened at {@code openedNs}.
      */
-    public Session logOn(Identity identity, Identity origin, TraderMessage.Logon logon, TraderPort port, long openedNs) {
+    public Session logOn(
+            Identity identity, Identity origin, TraderMessage.Logon logon, TraderPort port, long openedNs) {
         Session session = new Session(this, identity, origin, logon, port, openedNs);
         relief.sessions.add(session);
         session.open();
@@ -82,7 +83,8 @@ public final class Sessions {
     }
 
     /** The same for a broker. */
-    public RangeSession logOn(Identity identity, Identity origin, TraderMessage.BrokerLogon logon, BrokerPort port, long openedNs) {
+    public RangeSession logOn(
+            Identity identity, Identity origin, TraderMessage.BrokerLogon logon, BrokerPort port, long openedNs) {
         RangeSession session = new RangeSession(this, identity, origin, logon, port, openedNs);
         session.open();
         return session;

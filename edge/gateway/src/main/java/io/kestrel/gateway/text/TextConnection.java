@@ -151,7 +151,10 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     /** The same for a broker, if this is a port for one. */
     protected final void logOn(String key, TraderMessage.BrokerLogon logon, BrokerPort self) {
-        logOn(key, logon.common(), proven -> server.sessions().logOn(proven.identity(), proven.origin(), logon, self, openedNs));
+        logOn(
+                key,
+                logon.common(),
+                proven -> server.sessions().logOn(proven.identity(), proven.origin(), logon, self, openedNs));
     }
 
     private void logOn(String key, TraderMessage.Logon logon, Function<Key, BaseSession> start) {

@@ -1,6 +1,5 @@
 package io.kestrel.oms.sessions;
 
-import java.util.OptionalInt;
 import io.kestrel.oms.memory.ShortTable;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.runs.Incoming;
@@ -16,6 +15,7 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Submission;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**
@@ -59,7 +59,6 @@ public final class BrokerLogins {
 
     /** The keys that have their claim in the other groups too. */
     private final ShortTable completeClaims;
-
 
     /** In the order of their ranges, which do not overlap. */
     private final ShortTable sessions;
@@ -303,7 +302,9 @@ public final class BrokerLogins {
     }
 
     private OptionalInt secretsRowOf(int row) {
-        return secrets.rows().filter(at -> secrets.get(at, SECRETS_HANDLE) == sessions.get(row, HANDLE)).findFirst();
+        return secrets.rows()
+                .filter(at -> secrets.get(at, SECRETS_HANDLE) == sessions.get(row, HANDLE))
+                .findFirst();
     }
 
     /** The first session whose range does not end before the account, or the number of sessions. */

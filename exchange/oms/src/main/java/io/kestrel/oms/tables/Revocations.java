@@ -1,11 +1,11 @@
 package io.kestrel.oms.tables;
 
-import io.kestrel.platform.Scope;
 import static io.kestrel.oms.tables.RefusedException.refuseIf;
 
 import io.kestrel.oms.memory.Fingerprint;
 import io.kestrel.oms.memory.RecordList;
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;

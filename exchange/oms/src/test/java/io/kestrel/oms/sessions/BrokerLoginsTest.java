@@ -220,7 +220,9 @@ class BrokerLoginsTest {
         for (long secret : new long[] {7, 9}) {
             oms.submit(batch -> Submission.brokerLogin(batch, KEY, KEY, 1, BOB, BOB, TAKE_OVER, 1_000, secret));
         }
-        assertThat(oms.reports()).map(report -> report.kind).containsExactly(Report.Kind.LOGIN_REFUSED, Report.Kind.LOGGED_IN);
+        assertThat(oms.reports())
+                .map(report -> report.kind)
+                .containsExactly(Report.Kind.LOGIN_REFUSED, Report.Kind.LOGGED_IN);
     }
 
     @Test
@@ -237,8 +239,12 @@ class BrokerLoginsTest {
         assertThat(oms.reports())
                 .map(report -> report.kind + " " + report.account)
                 .containsExactly("SESSION_ENDED 1001", "LOGIN_REFUSED 1001", "SESSION_ENDED 1003");
-        assertThat(oms.query(new OmsCall.GetWatch(1_003, 1, 7), OmsReply.Watch.class).outcome()).isEqualTo(Submission.RETIRED_SECRET);
-        assertThat(oms.query(new OmsCall.GetWatch(1_003, 1, 8), OmsReply.Watch.class).outcome()).isEqualTo(Outcome.ACCEPTED);
+        assertThat(oms.query(new OmsCall.GetWatch(1_003, 1, 7), OmsReply.Watch.class)
+                        .outcome())
+                .isEqualTo(Submission.RETIRED_SECRET);
+        assertThat(oms.query(new OmsCall.GetWatch(1_003, 1, 8), OmsReply.Watch.class)
+                        .outcome())
+                .isEqualTo(Outcome.ACCEPTED);
     }
 
     private void brokerComesAndGoes(long request) {

@@ -1,9 +1,7 @@
 package io.kestrel.cli.access;
 
-import io.kestrel.client.KestrelException;
-import java.time.Duration;
-import java.util.ArrayList;
 import io.kestrel.cli.common.ClusterCommand;
+import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.secrets.Bundle;
@@ -11,6 +9,8 @@ import io.kestrel.operations.secrets.OwnKeys;
 import io.kestrel.platform.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -72,14 +72,19 @@ public final class BundleCommand extends ClusterCommand {
     private static void requireUnrevoked(Cluster cluster, List<Identity> keys) {
         List<Identity> revoked;
         try {
-            revoked = cluster.venue().groups().get(0).within(Duration.ofSeconds(10)).revocations();
+            revoked = cluster.venue()
+                    .groups()
+                    .get(0)
+                    .within(Duration.ofSeconds(10))
+                    .revocations();
         } catch (KestrelException e) {
             System.err.println("kestrel: cannot check that this serial is not revoked: " + e.getMessage());
             return;
         }
         for (Identity key : keys) {
             if (revoked.contains(key)) {
-                throw new IllegalArgumentException("serial " + key.serial() + " of " + key.subject() + " is revoked; give a new --serial");
+                throw new IllegalArgumentException(
+                        "serial " + key.serial() + " of " + key.subject() + " is revoked; give a new --serial");
             }
         }
     }

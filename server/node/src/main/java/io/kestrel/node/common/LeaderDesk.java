@@ -1,10 +1,10 @@
 package io.kestrel.node.common;
 
-import io.kestrel.platform.Platform;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.port.Confirmations;
 import io.kestrel.node.routes.Pressures;
 import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Epoch;
@@ -118,7 +118,9 @@ public final class LeaderDesk {
             throw new MalformedException("the block after ID " + block.after().id() + " is damaged");
         }
         // The sender's time has run on while the block waited, whatever this group's has done.
-        long sendersMs = append.leastTimeMs() <= 0 ? append.leastTimeMs() : append.leastTimeMs() + session.transit.waitedMs(append.steadyMs(), platform.nanoTime());
+        long sendersMs = append.leastTimeMs() <= 0
+                ? append.leastTimeMs()
+                : append.leastTimeMs() + session.transit.waitedMs(append.steadyMs(), platform.nanoTime());
         if (!screen(session, stream, attempt, append.epoch())) {
             return;
         }
@@ -135,19 +137,15 @@ public final class LeaderDesk {
             if (append.leastTimeMs() > 0 && session.scope() == Scope.NODE) {
                 proposer.remindOfTime(append.leastTimeMs());
             }
-            propose(
-                    session,
-                    new LogCommand.Append(stream, append.epoch(), block, sendersMs),
-                    bytes,
-                    applied -> {
-                        relay.ifPresent(early -> early.onApplied(adapter.inlet(stream), applied.refusal() != null));
-                        if (applied.refusal() == null && session.scope() == Scope.NODE) {
-                            confirmations.onAppended(session, tailOf(stream, attempt));
-                            proposer.time(stream, timedId);
-                        } else {
-                            answer(session, stream, attempt, applied.refusal());
-                        }
-                    });
+            propose(session, new LogCommand.Append(stream, append.epoch(), block, sendersMs), bytes, applied -> {
+                relay.ifPresent(early -> early.onApplied(adapter.inlet(stream), applied.refusal() != null));
+                if (applied.refusal() == null && session.scope() == Scope.NODE) {
+                    confirmations.onAppended(session, tailOf(stream, attempt));
+                    proposer.time(stream, timedId);
+                } else {
+                    answer(session, stream, attempt, applied.refusal());
+                }
+            });
             relay.ifPresent(early -> early.onProposed(adapter.inlet(stream), append.epoch(), block));
             if (receipts) {
                 program.onReceiptsProposed(stream, timedId);

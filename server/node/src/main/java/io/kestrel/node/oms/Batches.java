@@ -1,11 +1,11 @@
 package io.kestrel.node.oms;
 
-import io.kestrel.protocol.StepBack;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.port.Confirmations;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.StepBack;
 import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Leadership;
 import io.kestrel.stream.LogCommand;

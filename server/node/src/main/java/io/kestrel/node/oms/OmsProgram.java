@@ -1,7 +1,5 @@
 package io.kestrel.node.oms;
 
-import org.jspecify.annotations.Nullable;
-import io.kestrel.protocol.OmsReply;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.LedgerQuorum;
 import io.kestrel.config.NodeConfig;
@@ -21,6 +19,7 @@ import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Unconfirmed;
@@ -35,6 +34,7 @@ import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** An order-management node: it takes gateways' batches, reads results from the bus, and sends orders, trades and reports on. */
 public final class OmsProgram implements Program {
@@ -153,8 +153,9 @@ public final class OmsProgram implements Program {
 
     @Override
     public boolean isSetUp() {
-        return OmsReply.CODEC.decode(machine().onQuery(OmsCall.CODEC.encode(new OmsCall.GetVenue()))) instanceof OmsReply.Venue venue
-                        && venue.supplyCap() > 0;
+        return OmsReply.CODEC.decode(machine().onQuery(OmsCall.CODEC.encode(new OmsCall.GetVenue())))
+                        instanceof OmsReply.Venue venue
+                && venue.supplyCap() > 0;
     }
 
     @Override

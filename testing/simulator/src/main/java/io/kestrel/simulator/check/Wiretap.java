@@ -1,11 +1,9 @@
 package io.kestrel.simulator.check;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
-import io.kestrel.protocol.Codec;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
@@ -13,10 +11,12 @@ import io.kestrel.simulator.check.Violation.Rule;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.agrona.DirectBuffer;
 
 /** Reads what replicas and their clients say to each other, and checks every block, tail and claim of leadership. */
@@ -120,7 +120,9 @@ public final class Wiretap {
             stream(append.stream()).see(sender, append.block());
             stream(append.stream()).seeSendersTime(append.block(), credibleTimeMs(link.local(), append.leastTimeMs()));
             if (append.leastTimeMs() > 0) {
-                blocksSentNs.computeIfAbsent(link, first -> new ArrayDeque<>()).add(link.local().seenNs());
+                blocksSentNs
+                        .computeIfAbsent(link, first -> new ArrayDeque<>())
+                        .add(link.local().seenNs());
             }
         } else if (message instanceof NodeMessage.Tail tail) {
             stream(tail.stream()).see(sender, tail.tail());

@@ -29,7 +29,6 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -319,7 +318,10 @@ class BrokerSessionsTest {
         Group group = floor.exchange.group("oms-1");
         SimHost leader = floor.exchange.awaitLeader(group).host();
         if (cause.equals("disk")) {
-            group.hosts().stream().filter(host -> !host.equals(leader)).limit(1).forEach(host -> host.disk().setNearlyFull(true));
+            group.hosts().stream()
+                    .filter(host -> !host.equals(leader))
+                    .limit(1)
+                    .forEach(host -> host.disk().setNearlyFull(true));
         } else if (cause.equals("time")) {
             floor.world.hosts().forEach(SimHost::pause);
             floor.world.runFor(900 * World.SECONDS);

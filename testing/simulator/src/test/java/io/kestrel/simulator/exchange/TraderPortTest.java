@@ -270,8 +270,13 @@ class TraderPortTest {
     private Session logOn(Scope scope) {
         var logon = new TraderMessage.Logon(
                 TraderMessage.VERSION, TraderMessage.Logon.token(9, 1), true, false, 0, 0, false, 5_000);
-        Session session =
-                floor.sessions().logOn(new Identity(scope, "" + FIRST_ACCOUNT, 1), Identity.origin(scope, 1), logon, port, floor.gatewayNs());
+        Session session = floor.sessions()
+                .logOn(
+                        new Identity(scope, "" + FIRST_ACCOUNT, 1),
+                        Identity.origin(scope, 1),
+                        logon,
+                        port,
+                        floor.gatewayNs());
         floor.await("it is logged on", () -> !port.messages.isEmpty());
         return session;
     }

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.session.submit;
 
+import io.kestrel.config.Tuning;
 import io.kestrel.platform.Allowance;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Outcome;
@@ -53,7 +54,8 @@ public final class AccountShare {
     private AccountShare(Platform platform, long retentionBytes, int weight, double slowdown) {
         this.weight = weight;
         long burstRequests = Math.max(1, retentionBytes / RETENTION_PARTS / REPORT_BYTES_PER_REQUEST);
-        this.requestNs = Math.max(1, (long) (slowdown * Math.min(MOST_REQUEST_NS, RETENTION_PERIOD_NS / burstRequests)) / weight);
+        this.requestNs = Math.max(
+                1, (long) (slowdown * Math.min(MOST_REQUEST_NS, RETENTION_PERIOD_NS / burstRequests)) / weight);
         this.burstNs = Math.max(5 * SECOND_NS, Math.min(RETENTION_PERIOD_NS, burstRequests * requestNs));
         this.requests = new Allowance(platform.nanoTime(), burstNs, MOST_REQUEST_DEBT_NS);
         this.countedNs = platform.nanoTime();
@@ -69,7 +71,8 @@ public final class AccountShare {
      */
     public static AccountShare ofBroker(Platform platform, Tuning tuning, int weight, int keyWeight) {
         double keysBytes = (RETENTION_PARTS - 1.0) / RETENTION_PARTS * keyWeight * tuning.reportRetentionBytes();
-        AccountShare share = new AccountShare(platform, tuning.reportRetentionBytes(), weight, Math.max(1, keysBytes / tuning.mostReportBytes()));
+        AccountShare share = new AccountShare(
+                platform, tuning.reportRetentionBytes(), weight, Math.max(1, keysBytes / tuning.mostReportBytes()));
         share.requests.spend(platform.nanoTime(), share.burstNs);
         return share;
     }
@@ -133,7 +136,8 @@ public final class AccountShare {
      */
     public void onLoggedOn(long lastRequest) {
         long nowNs = platform.nanoTime();
-        long elsewhereNs = Math.max(0, lastRequest - countedRequest) * MOST_WEIGHT_OF_A_REQUEST * requestNs - (nowNs - countedNs);
+        long elsewhereNs =
+                Math.max(0, lastRequest - countedRequest) * MOST_WEIGHT_OF_A_REQUEST * requestNs - (nowNs - countedNs);
         requests.spend(nowNs, Math.max(0, Math.min(elsewhereNs, burstNs - burstNs / 16)));
         countedRequest = lastRequest;
         countedNs = nowNs;
@@ -143,7 +147,8 @@ public final class AccountShare {
     boolean hasRoomAfter(long answeredRequest) {
         long nowNs = platform.nanoTime();
         if (answeredRequest > countedRequest) {
-            requests.spend(nowNs, (answeredRequest - countedRequest + uncountedBytes / REPORT_BYTES_PER_REQUEST) * requestNs);
+            requests.spend(
+                    nowNs, (answeredRequest - countedRequest + uncountedBytes / REPORT_BYTES_PER_REQUEST) * requestNs);
             uncountedBytes %= REPORT_BYTES_PER_REQUEST;
             countedRequest = answeredRequest;
             countedNs = nowNs;

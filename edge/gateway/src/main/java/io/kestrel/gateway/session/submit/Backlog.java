@@ -1,8 +1,8 @@
 package io.kestrel.gateway.session.submit;
 
-import io.kestrel.protocol.StepBack;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.StepBack;
 import io.kestrel.protocol.Writer;
 import org.agrona.DirectBuffer;
 

@@ -1,9 +1,5 @@
 package io.kestrel.gateway.session.submit;
 
-import org.agrona.DirectBuffer;
-import java.util.stream.Stream;
-import java.util.Collection;
-import io.kestrel.protocol.StepBack;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Eras;
@@ -11,16 +7,20 @@ import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.StepBack;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import io.kestrel.protocol.routing.GroupLink;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,7 +197,8 @@ public final class Submitter implements GroupLink.Listener {
         if (message instanceof NodeMessage.Submitted submitted) {
             unconfirmed.confirm(submitted.bytes(), platform.nanoTime());
             if (unconfirmed.hasTimedAny()) {
-                moveDeadlinesBack(clock.onConfirmed(submitted.timeMs(), unconfirmed.confirmedSentNs(), platform.nanoTime()));
+                moveDeadlinesBack(
+                        clock.onConfirmed(submitted.timeMs(), unconfirmed.confirmedSentNs(), platform.nanoTime()));
             }
         }
     }
@@ -254,7 +255,9 @@ public final class Submitter implements GroupLink.Listener {
         if (stepMs > 0) {
             unconfirmed.moveDeadlinesBack(stepMs);
             StepBack.moveDeadlines(batch, 0, batch.length(), stepMs);
-            Stream.of(turns, late, held).flatMap(Collection::stream).forEach(lane -> lane.backlog.moveDeadlinesBack(stepMs));
+            Stream.of(turns, late, held)
+                    .flatMap(Collection::stream)
+                    .forEach(lane -> lane.backlog.moveDeadlinesBack(stepMs));
         }
     }
 

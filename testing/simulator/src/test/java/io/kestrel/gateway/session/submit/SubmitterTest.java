@@ -1,12 +1,12 @@
 package io.kestrel.gateway.session.submit;
 
-import io.kestrel.config.Tuning;
 import static io.kestrel.simulator.world.World.MILLIS;
 import static io.kestrel.simulator.world.World.SECONDS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.ReportCursor;
+import io.kestrel.config.Tuning;
 import io.kestrel.gateway.session.TraderPort;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Identity;
@@ -22,7 +22,6 @@ import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -182,7 +181,9 @@ class SubmitterTest {
 
         trade(1);
 
-        assertThat(Tuning.DEFAULT.mostReportBytes() / (64 * broker.applied)).as("seconds of reports").isBetween(850L, 1_000L);
+        assertThat(Tuning.DEFAULT.mostReportBytes() / (64 * broker.applied))
+                .as("seconds of reports")
+                .isBetween(850L, 1_000L);
     }
 
     @Test
