@@ -70,11 +70,11 @@ public sealed interface OmsCall {
 
     /** From a gateway, under the sixth rules: every group with any of this broker key's accounts has its claim. */
     @Tag(172)
-    record CompleteClaim(Identity key) implements OmsCall {}
+    record CompleteClaim(int keyFirst, int keyLast, int keySerial) implements OmsCall {}
 
     /** Answered with {@link OmsReply.Claim}. */
     @Tag(173)
-    record GetClaim(Identity key) implements Query {}
+    record GetClaim(int keyFirst, int keyLast, int keySerial) implements Query {}
 
     /**
      * From a node: brings the log's time to the machine, so that a dead gateway's lease runs out.

@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.admin.Administration;
 import io.kestrel.oms.admin.BustDesk;
 import io.kestrel.oms.admin.ListingDraft;
@@ -416,7 +417,7 @@ public final class OmsMachine implements Machine {
         } else if (call instanceof OmsCall.CallRoll roll) {
             matching.callRoll(roll.instrument());
         } else if (call instanceof OmsCall.CompleteClaim claim) {
-            sessions.brokers.completeClaim(claim.key());
+            sessions.brokers.completeClaim(BrokerLogins.keyOf(claim.keyFirst(), claim.keyLast(), claim.keySerial()));
         } else if (call instanceof OmsCall.AskTime ask) {
             matching.askTime(ask.matchingGroup(), timeMs);
         } else if (call instanceof OmsCall.SetPressure pressure) {

@@ -34,7 +34,7 @@ final class KeyClaim {
             answered.add(group);
             return;
         }
-        session.call(group, new OmsCall.GetClaim(session.identity), reply -> {
+        session.call(group, new OmsCall.GetClaim(session.keyRange().first(), session.keyRange().last(), session.keySerial()), reply -> {
             answered.add(group);
             boolean recorded = reply instanceof OmsReply.Claim claim && claim.complete();
             if (!recorded) {
@@ -48,7 +48,7 @@ final class KeyClaim {
 
     void onComplete() {
         complete = true;
-        untold.forEach(group -> session.call(group, new OmsCall.CompleteClaim(session.identity), done -> {}));
+        untold.forEach(group -> session.call(group, new OmsCall.CompleteClaim(session.keyRange().first(), session.keyRange().last(), session.keySerial()), done -> {}));
         untold.clear();
     }
 }

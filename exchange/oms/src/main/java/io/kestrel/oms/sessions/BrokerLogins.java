@@ -365,7 +365,7 @@ public final class BrokerLogins {
         return keyOf((int) table.get(row, KEY_FIRST), (int) table.get(row, KEY_LAST), (int) table.get(row, KEY_SERIAL));
     }
 
-    private static Identity keyOf(int first, int last, int serial) {
+    public static Identity keyOf(int first, int last, int serial) {
         return new Identity(Scope.BROKER, new AccountRange(first, last, 1).subject(), serial);
     }
 }
