@@ -68,6 +68,11 @@ class LedgerKeysTest {
     }
 
     @Test
+    void norAStreamOfAGroupThatDoesNotExist() {
+        assertThatThrownBy(() -> onBus("ledger-1", new BusCall.Register("trades-77", "ledger-1"))).hasMessageContaining("no group that publishes trades-77");
+    }
+
+    @Test
     void requestsAreReleasedOnlyAsFarAsAMajorityAsks() {
         var record = (OmsReply.RequestRecord) onOms("ledger-1", new OmsCall.GetRequestRecord());
 

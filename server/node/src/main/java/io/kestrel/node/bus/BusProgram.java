@@ -134,6 +134,13 @@ public final class BusProgram implements Program {
 
     @Override
     public void onCommand(CallerSession session, long call, DirectBuffer command, Consumer<NodeMessage> answer) {
+        String objection = session.scope() == Scope.LEDGER
+                ? LedgerCommits.objectionTo(command, (BusMachine) node.adapter().machine(), node.routes().config())
+                : "";
+        if (!objection.isEmpty()) {
+            answer.accept(new NodeMessage.Rejected(call, objection));
+            return;
+        }
         DirectBuffer entry = session.scope() == Scope.LEDGER
                 ? ledgerCommits.entryFor(
                         session.link.identity().subject(),

@@ -17,6 +17,15 @@ import org.agrona.DirectBuffer;
 final class LedgerCommits {
     private final Map<ConsumerList.Name, LedgerVotes<Long>> votes = new HashMap<>();
 
+    /** Why a ledger's command is refused, or empty. The machine takes any group's stream for the venue's, which counts against no share. */
+    static String objectionTo(DirectBuffer command, BusMachine bus, ClusterConfig config) {
+        return BusCall.CODEC.decode(command) instanceof BusCall.Register register
+                        && bus.ledgersOn(register.stream()) == 0
+                        && !config.publishedStreams().contains(register.stream())
+                ? "the bus's cluster file has no group that publishes " + register.stream()
+                : "";
+    }
+
     /** What is logged for a ledger's command. One that may move nothing yet becomes a commit of nothing, and the ledger repeats it. */
     DirectBuffer entryFor(String ledger, DirectBuffer command, BusMachine bus, ClusterConfig config) {
         if (!(BusCall.CODEC.decode(command) instanceof BusCall.Commit commit)) {
