@@ -29,7 +29,7 @@ class LedgerPortTest {
     private static final Platform IDLE = (Platform) Proxy.newProxyInstance(Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (self, method, arguments) -> null);
 
     @Test
-    void aKeysUnreadAnswersCountOverAllItsLinksAndSerials(@TempDir Path folder) {
+    void aKeysUnreadAnswersCountOverAllItsLinksAndAnUnvettedKeyLearnsNoCredentials(@TempDir Path folder) {
         Keys keys = new Keys(Keys.newClusterSecret());
         Address address = new Address("127.0.0.1", PortBlock.onePort());
         List<NodeConfig> nodes = List.of(new NodeConfig("ledger-1", NodeConfig.LEDGER, address, folder), new NodeConfig("oms-1-a", "oms-1", address, folder));
@@ -46,6 +46,11 @@ class LedgerPortTest {
 
             assertThat(unreadBytes).isLessThan(33 << 20);
             assertThat(askUntilClosed(port, new Identity(Scope.READ, "other", 1))).isGreaterThan(1 << 20);
+
+            LedgerPort cutOff = new LedgerPort(IDLE, ledger, new Ledger.Revocations(key -> false, () -> false));
+            DeafLink admin = new DeafLink(new Identity(Scope.ADMIN, "gone", 1));
+            cutOff.onFrame(admin, NodeMessage.CODEC.encode(new NodeMessage.GetCredentials(1)));
+            assertThat(admin.closed).isTrue();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.simulator;
 
+import io.kestrel.testkit.KnownBug;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -137,6 +138,17 @@ class OutsideKeysTest {
         assertThat(answer).contains("cannot tell");
         assertThat(ask(follower, Identity.RECOVERY, node -> node.status(PATIENCE)))
                 .isEqualTo(SERVED);
+    }
+
+    @Test
+    void norItsMemoryOrItsRules() {
+        scenario.isolateFromPeers(follower);
+        revoke();
+        scenario.waitSeconds(3);
+
+        assertThat(ask(follower, LEAVER, node -> node.control(NodeMessage.GetMemory::new, PATIENCE))).contains("cannot tell");
+        String rules = ask(follower, LEAVER, node -> node.control(NodeMessage.GetRules::new, PATIENCE));
+        KnownBug.expectFailure("wires-6", "the rules", () -> assertThat(rules).as("the rules").isNotEqualTo(SERVED));
     }
 
     @ParameterizedTest

@@ -86,7 +86,7 @@ public final class KnownRevocations {
 
     /** Whether a message that came at this time cannot be served yet. Those that tell or change nothing of the venue always can. */
     boolean holdsUp(Identity key, NodeMessage message, long arrivedNs) {
-        if (message instanceof NodeMessage.GetRules || message instanceof NodeMessage.GetMemory) {
+        if (message instanceof NodeMessage.GetRules) {
             return false;
         }
         // A recovering node refuses subscriptions anyway, and calls and blocks go through a majority.
