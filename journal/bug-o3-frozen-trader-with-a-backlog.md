@@ -19,6 +19,16 @@ It starts when the group has confirmed nothing for 2 s. A fast writer that is on
 **Left.** A trader that freezes behind more than is read ahead, while its backlog moves, is noticed once the two kernels' buffers have been read. Dropping there would refuse a fast writer, which is promised not to happen.
 `TextConnectionTest.aTraderThatFreezesBehindMoreThanIsReadAheadIsClosed` shows it as an expected failure.
 
+**Why that has no fix.** It would have to keep three promises: a frozen trader is noticed within three heartbeats, a fast writer is slowed and never refused, and memory and disk are bounded.
+
+1. Take a live trader that writes faster than its share. Whatever the gateway reads ahead into, memory or disk, fills. From then on it can read only at the share's rate, and both kernels' buffers fill too.
+2. Now let that trader freeze, or not. Its kernel goes on sending what it holds, and answers every probe. So in both cases the gateway gets the same bytes at the same times, until those buffers are empty.
+3. At the default share a megabyte of binary orders takes about 5 s, and of refused ones over a minute. Linux lets each buffer grow to several. The trader's host sets the size of its own.
+4. So for longer than three heartbeats the gateway must treat both alike. Either it closes the live one, or it keeps the frozen one.
+
+A smaller receive buffer or a spill to disk only moves the numbers. A way out needs something new from the trader: a second connection for heartbeats, or a window of unanswered requests. A stock FIX engine has neither.
+The Java client has the window, as `withMaxUnanswered`. The gateway is also still entering that trader's own orders all this time.
+
 **A hole in the first fix.** It went by the logon, so a session that only inherited protected orders was not read ahead. Only order management knows of those, and under rules 6 a bit of its answer to the login says so.
 Reading ahead for every session would need no bit, but any flood would then use up the pool that protected sessions need. `inheritedOrdersGoWhenTheirPausedHeirFreezes` was expected to fail.
 
