@@ -92,7 +92,7 @@ class RotationTest {
     }
 
     @Test
-    void aLedgerThatStartsWithoutOrderManagementServesNoRetiredRecoveryKey(@TempDir Path dir, @TempDir Path oldDir)
+    void aLedgerThatStartsWithoutOrderManagementServesNoRetiredRecoveryKey(@TempDir Path dir, @TempDir Path oldDir, @TempDir Path staleDir)
             throws IOException {
         try (TestCluster local = new TestCluster(dir).up("--replicas 1");
                 TestCluster old = new TestCluster(oldDir)) {
@@ -101,6 +101,7 @@ class RotationTest {
             String oldCheck = Files.readAllLines(own).get(1);
             local.ok("rotate secret add");
             local.ok("rotate secret use");
+            local.ok("bundle oms-1-a --to " + staleDir);
             local.run("rotate secret retire --scope admin").failedWith(1, "ledger-1 still uses a key");
             local.ok("down");
             local.ok("up");
@@ -117,8 +118,8 @@ class RotationTest {
                     .isNotEqualTo("serving");
 
             // A replica that still has the old secret, and knows of no retirement.
-            try {
-                old.ok("start oms-1-a");
+            try (TestCluster stale = new TestCluster(staleDir)) {
+                stale.ok("start oms-1-a");
                 for (int attempt = 0; attempt < 3; attempt++) {
                     assertThat(old.awaitStatus(
                                             "the replica",
@@ -129,8 +130,6 @@ class RotationTest {
                                     .role())
                             .isNotEqualTo("serving");
                 }
-            } finally {
-                old.ok("stop oms-1-a");
             }
         }
     }
