@@ -1,5 +1,6 @@
 package io.kestrel.monitoring;
 
+import io.kestrel.platform.Key;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
@@ -92,7 +93,7 @@ public final class Endpoints {
         Identity caller = ANYONE;
         if (keys != null) {
             try {
-                caller = admit(keys, request.get(HttpHeaderNames.AUTHORIZATION));
+                caller = admit(keys, vetting, request.get(HttpHeaderNames.AUTHORIZATION));
             } catch (MalformedException e) {
                 FullHttpResponse refusal = WebPage.line(401, String.valueOf(e.getMessage()));
                 refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
@@ -114,13 +115,18 @@ public final class Endpoints {
     }
 
     /** Whose key the bearer token is, or a {@link MalformedException} that says why it is refused. */
-    private Identity admit(KeyCheck issuer, @Nullable String authorization) {
+    static Identity admit(KeyCheck issuer, Function<Identity, String> vetting, @Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw new MalformedException("send a metrics key as a bearer token");
         }
-        Identity caller = issuer.verify(authorization.substring(BEARER.length()));
+        Key key = KeyCheck.outcome(issuer.check(authorization.substring(BEARER.length())));
+        Identity caller = key.identity();
         String objection =
                 READERS.contains(caller.scope()) ? vetting.apply(caller) : "this needs a metrics, read or admin key";
+        if (objection.isEmpty()) {
+            // The issuer knows only of the retirements that this node has seen itself.
+            objection = vetting.apply(key.origin());
+        }
         if (!objection.isEmpty()) {
             throw new MalformedException(objection);
         }
