@@ -1,6 +1,5 @@
 package io.kestrel.oms;
 
-import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.admin.Administration;
 import io.kestrel.oms.admin.BustDesk;
 import io.kestrel.oms.admin.ListingDraft;
@@ -16,6 +15,7 @@ import io.kestrel.oms.output.Opening;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.output.TradeDates;
+import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.sessions.Leases;
 import io.kestrel.oms.sessions.Logins;
 import io.kestrel.oms.tables.Occupancy;

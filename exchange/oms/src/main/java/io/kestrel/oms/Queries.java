@@ -107,7 +107,8 @@ final class Queries {
         } else if (query instanceof OmsCall.GetWatch get) {
             return watch(get);
         } else if (query instanceof OmsCall.GetClaim get) {
-            return new OmsReply.Claim(brokers.isClaimComplete(BrokerLogins.keyOf(get.keyFirst(), get.keyLast(), get.keySerial())));
+            return new OmsReply.Claim(
+                    brokers.isClaimComplete(BrokerLogins.keyOf(get.keyFirst(), get.keyLast(), get.keySerial())));
         } else if (query instanceof OmsCall.GetNumbers get) {
             return numbers(get);
         } else if (query instanceof OmsCall.GetOpenOrders get) {

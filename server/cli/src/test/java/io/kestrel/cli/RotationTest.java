@@ -92,8 +92,8 @@ class RotationTest {
     }
 
     @Test
-    void aLedgerThatStartsWithoutOrderManagementServesNoRetiredRecoveryKey(@TempDir Path dir, @TempDir Path oldDir, @TempDir Path staleDir)
-            throws IOException {
+    void aLedgerThatStartsWithoutOrderManagementServesNoRetiredRecoveryKey(
+            @TempDir Path dir, @TempDir Path oldDir, @TempDir Path staleDir) throws IOException {
         try (TestCluster local = new TestCluster(dir).up("--replicas 1");
                 TestCluster old = new TestCluster(oldDir)) {
             local.ok("bundle oms-1-a --to " + oldDir);

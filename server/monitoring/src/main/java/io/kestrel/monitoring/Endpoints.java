@@ -1,11 +1,11 @@
 package io.kestrel.monitoring;
 
-import io.kestrel.platform.Key;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.KeyCheck;

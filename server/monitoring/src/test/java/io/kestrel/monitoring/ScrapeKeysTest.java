@@ -2,6 +2,7 @@ package io.kestrel.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
@@ -16,6 +17,8 @@ class ScrapeKeysTest {
         String header = "Bearer " + Keys.format(key);
 
         assertThat(Endpoints.admit(keys, asked -> "", header)).isEqualTo(key.identity());
-        assertThatThrownBy(() -> Endpoints.admit(keys, asked -> asked.equals(key.origin()) ? Endpoints.REVOKED : "", header)).hasMessage(Endpoints.REVOKED);
+        assertThatThrownBy(() ->
+                        Endpoints.admit(keys, asked -> asked.equals(key.origin()) ? Endpoints.REVOKED : "", header))
+                .hasMessage(Endpoints.REVOKED);
     }
 }

@@ -69,7 +69,8 @@ class LedgerKeysTest {
 
     @Test
     void norAStreamOfAGroupThatDoesNotExist() {
-        assertThatThrownBy(() -> onBus("ledger-1", new BusCall.Register("trades-77", "ledger-1"))).hasMessageContaining("no group that publishes trades-77");
+        assertThatThrownBy(() -> onBus("ledger-1", new BusCall.Register("trades-77", "ledger-1")))
+                .hasMessageContaining("no group that publishes trades-77");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.kestrel.simulator;
 
-import io.kestrel.testkit.KnownBug;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -146,9 +146,11 @@ class OutsideKeysTest {
         revoke();
         scenario.waitSeconds(3);
 
-        assertThat(ask(follower, LEAVER, node -> node.control(NodeMessage.GetMemory::new, PATIENCE))).contains("cannot tell");
+        assertThat(ask(follower, LEAVER, node -> node.control(NodeMessage.GetMemory::new, PATIENCE)))
+                .contains("cannot tell");
         String rules = ask(follower, LEAVER, node -> node.control(NodeMessage.GetRules::new, PATIENCE));
-        KnownBug.expectFailure("wires-6", "the rules", () -> assertThat(rules).as("the rules").isNotEqualTo(SERVED));
+        KnownBug.expectFailure(
+                "wires-6", "the rules", () -> assertThat(rules).as("the rules").isNotEqualTo(SERVED));
     }
 
     @ParameterizedTest

@@ -34,21 +34,29 @@ final class KeyClaim {
             answered.add(group);
             return;
         }
-        session.call(group, new OmsCall.GetClaim(session.keyRange().first(), session.keyRange().last(), session.keySerial()), reply -> {
-            answered.add(group);
-            boolean recorded = reply instanceof OmsReply.Claim claim && claim.complete();
-            if (!recorded) {
-                untold.add(group);
-            }
-            if (recorded || complete) {
-                onComplete();
-            }
-        });
+        session.call(
+                group,
+                new OmsCall.GetClaim(
+                        session.keyRange().first(), session.keyRange().last(), session.keySerial()),
+                reply -> {
+                    answered.add(group);
+                    boolean recorded = reply instanceof OmsReply.Claim claim && claim.complete();
+                    if (!recorded) {
+                        untold.add(group);
+                    }
+                    if (recorded || complete) {
+                        onComplete();
+                    }
+                });
     }
 
     void onComplete() {
         complete = true;
-        untold.forEach(group -> session.call(group, new OmsCall.CompleteClaim(session.keyRange().first(), session.keyRange().last(), session.keySerial()), done -> {}));
+        untold.forEach(group -> session.call(
+                group,
+                new OmsCall.CompleteClaim(
+                        session.keyRange().first(), session.keyRange().last(), session.keySerial()),
+                done -> {}));
         untold.clear();
     }
 }

@@ -135,7 +135,10 @@ public final class BusProgram implements Program {
     @Override
     public void onCommand(CallerSession session, long call, DirectBuffer command, Consumer<NodeMessage> answer) {
         String objection = session.scope() == Scope.LEDGER
-                ? LedgerCommits.objectionTo(command, (BusMachine) node.adapter().machine(), node.routes().config())
+                ? LedgerCommits.objectionTo(
+                        command,
+                        (BusMachine) node.adapter().machine(),
+                        node.routes().config())
                 : "";
         if (!objection.isEmpty()) {
             answer.accept(new NodeMessage.Rejected(call, objection));
