@@ -5,10 +5,10 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Identity;
-import io.kestrel.platform.Key;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.KeyCheck;
+import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.metrics.Readings;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -119,13 +119,13 @@ public final class Endpoints {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw new MalformedException("send a metrics key as a bearer token");
         }
-        Key key = KeyCheck.outcome(issuer.check(authorization.substring(BEARER.length())));
-        Identity caller = key.identity();
+        String token = authorization.substring(BEARER.length());
+        Identity caller = issuer.verify(token);
         String objection =
                 READERS.contains(caller.scope()) ? vetting.apply(caller) : "this needs a metrics, read or admin key";
         if (objection.isEmpty()) {
             // The issuer knows only of the retirements that this node has seen itself.
-            objection = vetting.apply(key.origin());
+            objection = vetting.apply(Keys.parse(token).origin());
         }
         if (!objection.isEmpty()) {
             throw new MalformedException(objection);

@@ -13,7 +13,7 @@ public final class EarlierRevocations {
     private BooleanSupplier copied = () -> true;
     private long lookedNs;
 
-    /** @param areCopied reads the machine */
+    /** Asks until {@code areCopied} holds, which may read the machine. */
     public void follow(RevokedKeys firstGroups, BooleanSupplier areCopied, long nowNs) {
         list = firstGroups;
         copied = areCopied;
