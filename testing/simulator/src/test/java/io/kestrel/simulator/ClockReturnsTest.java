@@ -85,7 +85,7 @@ class ClockReturnsTest {
         restartUnderClocksThatAreBehind(SimHost::crash);
         jump(DAY_MS);
 
-        KnownBug.expectFailure("D2", "[RETURN, READER]", this::assertAReaderVoidsTheReturn);
+        assertAReaderVoidsTheReturn();
     }
 
     @ParameterizedTest
@@ -93,7 +93,7 @@ class ClockReturnsTest {
     void soDoesOneAfterSlowClocksWereSetTwiceAndAllHaveRestarted(String first) {
         setSlowClocksTwice(first, SimHost::crash);
 
-        KnownBug.expectFailure("D2", "[RETURN, READER]", this::assertAReaderVoidsTheReturn);
+        assertAReaderVoidsTheReturn();
     }
 
     @Test

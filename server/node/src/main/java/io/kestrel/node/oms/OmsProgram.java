@@ -15,6 +15,7 @@ import io.kestrel.node.routes.Routes;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
@@ -259,6 +260,11 @@ public final class OmsProgram implements Program {
 
     /** A ledger's key releases only what a majority of the ledgers have asked to. */
     private DirectBuffer entryFor(CallerSession session, DirectBuffer command) {
+        if (Codec.isOfKind(command, OmsCall.CloseDays.class)) {
+            var close = (OmsCall.CloseDays) OmsCall.CODEC.decode(command);
+            boolean ofMember = session.scope() == Scope.NODE && close.basis() == Change.Basis.RETURN;
+            return ofMember ? command : OmsCall.CODEC.encode(clockReturns.ofReader(close.readerTimeMs()));
+        }
         if (session.scope() != Scope.LEDGER
                 || !(OmsCall.CODEC.decode(command) instanceof OmsCall.ReleaseRequests release)) {
             return command;
