@@ -1,5 +1,6 @@
 package io.kestrel.fix;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
@@ -159,6 +160,16 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     @Override
     public boolean replaysAllThatIsKept() {
         return isDropCopy();
+    }
+
+    @Override
+    public boolean tracksRequests() {
+        return !isDropCopy();
+    }
+
+    @Override
+    public void onPending(List<Long> requests, long lastReport) {
+        conversation().onPending(requests, lastReport);
     }
 
     @Override
