@@ -1,6 +1,5 @@
 package io.kestrel.fix;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.ReportCursor;
@@ -25,6 +24,7 @@ import io.kestrel.protocol.TraderMessage;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -18,6 +18,7 @@ import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.machine.MatchingCall;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -134,8 +135,7 @@ class MarketsTest {
     void aBuyByCashAloneIsReducedToTheGreatestQuantity() {
         set(new OmsChange.SetBand(1, 1_000, 100));
         one.sell(1, 100, 20);
-        set(new OmsChange.SetSizes(1, new Sizes(0, 3, 0, 0)));
-        exchange.drain();
+        limitToThreeLots();
 
         two.send(marketBuy(200, 200));
         two.send(marketBuy(900, 900));
@@ -153,7 +153,7 @@ class MarketsTest {
     void aStopByCashAloneWaitsWithTheGreatestQuantityAndAllOfItsCash() {
         set(new OmsChange.SetBand(1, 1_000, 100));
         one.sell(1, 100, 20);
-        set(new OmsChange.SetSizes(1, new Sizes(0, 3, 0, 0)));
+        limitToThreeLots();
         Request stop = marketBuy(900, 900);
         stop.stopPrice = 100;
         two.send(stop);
@@ -168,6 +168,13 @@ class MarketsTest {
 
         assertThat(story(one)).containsExactly("1 at 100", "3 at 100");
         assertThat(two.balance(0).frozen()).isZero();
+    }
+
+    /** Matching's leader then tells a group that has sent it nothing. */
+    private void limitToThreeLots() {
+        set(new OmsChange.SetSizes(1, new Sizes(0, 3, 0, 0)));
+        exchange.matcher(1).onCommand(MatchingCall.CODEC.encode(new MatchingCall.Meet(2)), oms(2).timeMs);
+        exchange.drain();
     }
 
     private Request marketBuy(long cash, long lots) {

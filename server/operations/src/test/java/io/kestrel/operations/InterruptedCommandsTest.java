@@ -170,6 +170,17 @@ final class InterruptedCommandsTest {
     }
 
     @Test
+    void aHaltThatComesBetweenAResumeAndItsRollCallReachesMatchingBeforeTheAnswer() {
+        restart();
+        groups.get(0).changeAsOneOfAll(RESUME, groups.get(0).venue());
+        groups.get(1).change(new OmsChange.SetTrading(0, TradingState.HALTED, true, true));
+
+        machines.logInFirst(new OmsCall.CallRoll(0));
+
+        assertThat(groups.get(0).venue().state()).isEqualTo(TradingState.HALTED);
+    }
+
+    @Test
     void setupGivesAListingItsStateAndSettings() {
         restart();
         machines.admit(NEVER, true);
@@ -323,6 +334,11 @@ final class InterruptedCommandsTest {
         synchronized void admit(int calls, boolean withoutSecond) {
             callsLeft = calls;
             secondIsAway = withoutSecond;
+        }
+
+        synchronized void logInFirst(OmsCall call) {
+            oms.get(0).onCommand(OmsCall.CODEC.encode(call), timeMs);
+            flow();
         }
 
         synchronized void logInSecond(OmsCall call) {

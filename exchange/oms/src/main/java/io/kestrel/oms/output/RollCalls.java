@@ -28,7 +28,10 @@ public final class RollCalls {
         state.peers.others(omsGroup).forEach(other -> {
             long place = states.sentTo(group) + 1;
             rows.set(rows.findOrInsert(group, other), CALLED, place);
-            states.relay(group, new RollCall(omsGroup, other, instrument, place));
+            // Nobody can be heard through an older group.
+            if (states.hasShownRules6(group)) {
+                states.relay(group, new RollCall(omsGroup, other, instrument, place));
+            }
         });
     }
 
@@ -38,6 +41,7 @@ public final class RollCalls {
             rows.set(rows.findOrInsert(group, call.called()), ANSWERED, call.number());
             return false;
         }
+        states.finishNow(call.instrument());
         states.relay(group, call);
         return true;
     }
@@ -45,8 +49,8 @@ public final class RollCalls {
     List<Integer> unheard(int group) {
         return state.peers
                 .others(omsGroup)
-                .filter(other ->
-                        rows.get(rows.find(group, other), ANSWERED) < rows.get(rows.find(group, other), CALLED))
+                .filter(other -> !states.hasShownRules6(group)
+                        || rows.get(rows.find(group, other), ANSWERED) < rows.get(rows.find(group, other), CALLED))
                 .boxed()
                 .toList();
     }

@@ -98,7 +98,13 @@ public final class TradingStates {
     /** Matching may have had such a restriction from another group, and so it undoes no resume that this one has missed. */
     public void onTick(long timeMs) {
         for (int instrument : unfinished.overdue(timeMs)) {
-            unfinished.remove(instrument);
+            finishNow(instrument);
+        }
+    }
+
+    /** Takes a restriction to matching, if one waits for its command. */
+    void finishNow(int instrument) {
+        if (unfinished.remove(instrument)) {
             askIfRestricted(instrument, Directive.SetState.PASSED_ON);
         }
     }
@@ -112,6 +118,11 @@ public final class TradingStates {
     private void admitBy(int instrument, TradingState state) {
         venue.setState(
                 instrument, state.stricter(venue.isRetired(instrument) ? TradingState.CANCEL_ONLY : TradingState.OPEN));
+    }
+
+    /** Whether a matching group has shown that it has the sixth rules. One that has never answered may be older. */
+    public boolean hasShownRules6(int group) {
+        return matching.hasRules5(group) && !matching.isBefore6(group);
     }
 
     void relay(int group, RollCall call) {

@@ -30,12 +30,15 @@ final class UnfinishedHalts {
         count.add(0, 1);
     }
 
-    void remove(int instrument) {
+    /** Returns whether there was one. */
+    boolean remove(int instrument) {
         int row = rows.find(instrument, 0);
-        if (rows.get(row, 0) != 0) {
+        boolean found = rows.get(row, 0) != 0;
+        if (found) {
             rows.set(row, 0, 0);
             count.add(0, -1);
         }
+        return found;
     }
 
     /** A step of the clock, either way, can only make one early, which cancels the orders on their way. */
