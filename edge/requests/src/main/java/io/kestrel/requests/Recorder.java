@@ -66,6 +66,11 @@ public final class Recorder implements Closeable {
         return new Point(life, last.id());
     }
 
+    /** What the next block must follow. */
+    public Position last() {
+        return last;
+    }
+
     /** Takes what is new. Returns whether more is waiting. {@code peers} are all other copies. */
     public boolean step(Upstream group, List<RequestSource> peers) throws IOException {
         try {

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.stream.Positions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.NodeConfig;
@@ -171,6 +172,22 @@ class SitesTest {
                     .as(StandbyStatus.of(cluster).summary())
                     .isTrue();
         }
+    }
+
+    /** Returns once the standby's ledger has all that oms-1 has written so far. */
+    static void awaitFarRecord(TestCluster local) throws IOException {
+        try (Cluster cluster = local.open()) {
+            Positions written = Positions.of(cluster.node(local.leaderOf("oms-1")).status(TestCluster.PATIENCE));
+            for (String stream : List.of("trades-1", "changes-1", "requests-1")) {
+                assertThat(Await.until(TestCluster.PATIENCE, () -> Positions.of(cluster.node("keeper-standby").status(TestCluster.PATIENCE))
+                        .received(stream).id() >= written.output(stream).last().id())).as(stream).isTrue();
+            }
+        }
+    }
+
+    /** Repeats a withdrawal or a revocation until the standby has it. */
+    static void confirm(TestCluster local, String change) throws IOException {
+        assertThat(Await.until(TestCluster.PATIENCE, () -> local.run(change).exit() == 0)).as(change).isTrue();
     }
 
     static void killTheServingSite(TestCluster local) throws IOException {

@@ -71,18 +71,20 @@ final class FarRecord implements Closeable {
         boolean more = false;
         boolean syncs = System.nanoTime() - syncedNs >= SYNC_NS;
         syncedNs = syncs ? System.nanoTime() : syncedNs;
-        for (Map.Entry<String, Reel<Block>> each : copy.streams().entrySet()) {
-            String stream = each.getKey();
+        for (String stream : copy.streams().keySet()) {
             if (isRecorded(stream)) {
-                Stretches source = sources.computeIfAbsent(stream, first -> new Stretches(each.getValue()));
-                long beforeId = endOf(stream);
+                Stretches source = sourceOf(stream);
+                Position before = endOf(stream);
+ long beforeId = before.id();
                 long wantedId = source.reel.end();
-                if (beforeId < source.reel.start()) {
+                if (source.has(before)) {
+                    if (source.hasAfter(beforeId)) {
+                        post(stream, source.after(beforeId));
+                    }
+                } else if (beforeId < source.reel.start() || endsInAnEarlierLife(stream)) {
                     copyHistory(stream, source.reel.start());
-                } else if (source.hasAfter(beforeId)) {
-                    post(stream, source.after(beforeId));
                 }
-                long afterId = endOf(stream);
+                long afterId = endOf(stream).id();
                 more |= beforeId < afterId && afterId < wantedId;
                 Recorder recorder = recorders.get(stream);
                 if (recorder != null && (syncs || afterId == beforeId)) {
@@ -97,13 +99,13 @@ final class FarRecord implements Closeable {
 
     /** Says why the ledger and the copy together do not make the whole record up to the cut, or nothing. */
     String flaw() throws IOException, SQLException {
-        for (Map.Entry<String, Reel<Block>> each : copy.streams().entrySet()) {
-            if (isRecorded(each.getKey())) {
-                long id = endOf(each.getKey());
-                if (id < each.getValue().start() || id > each.getValue().end()) {
-                    return "its ledger has " + each.getKey() + " through ID " + id + " of "
-                            + each.getValue().end();
-                }
+        for (String stream : copy.streams().keySet()) {
+            if (isRecorded(stream) && !sourceOf(stream).has(endOf(stream))) {
+                long id = endOf(stream).id();
+                Reel<Block> reel = sourceOf(stream).reel;
+                return id < reel.start() || id > reel.end() || endsInAnEarlierLife(stream)
+                        ? "its ledger has " + stream + " through ID " + id + " of " + reel.end()
+                        : "its ledger cannot be filled: it has other messages of " + stream + " than the cluster through ID " + id;
             }
         }
         return "";
@@ -113,14 +115,14 @@ final class FarRecord implements Closeable {
         return tables.containsKey(stream) || recorders.containsKey(stream);
     }
 
-    long endOf(String stream) throws IOException, SQLException {
+    Position endOf(String stream) throws IOException, SQLException {
         Recorder recorder = recorders.get(stream);
         if (recorder == null) {
-            return table(stream).cursor().id();
+            return table(stream).cursor();
         }
         // This has it read its files.
         recorder.copyNext(List.of());
-        return recorder.end().id();
+        return recorder.last();
     }
 
     /** The block must start where the stream ends. */
@@ -147,6 +149,16 @@ final class FarRecord implements Closeable {
         }
     }
 
+    private Stretches sourceOf(String stream) {
+        return sources.computeIfAbsent(stream, first -> new Stretches(requireNonNull(copy.streams().get(stream))));
+    }
+
+    /** A forced admission uses the requests' IDs again. The serving ledgers find where the two logs part, so the new life's start is copied from them. */
+    private boolean endsInAnEarlierLife(String stream) {
+        Recorder recorder = recorders.get(stream);
+        return recorder != null && recorder.end().life() < copy.part(Copy.senderOf(stream)).life;
+    }
+
     private void copyHistory(String stream, long lastId) throws IOException, SQLException {
         Recorder recorder = recorders.get(stream);
         if (recorder != null) {
@@ -155,7 +167,7 @@ final class FarRecord implements Closeable {
                     .toList());
             return;
         }
-        Piece piece = history.read(stream, endOf(stream));
+        Piece piece = history.read(stream, endOf(stream).id());
         if (piece instanceof Piece.Held held) {
             table(stream).post(held.through(lastId).block());
         } else if (!piece.unanswered().isEmpty()) {

@@ -189,28 +189,25 @@ public final class FinalCut implements AutoCloseable {
 
     private void finish(FarRecord record, String stream, Position next, Consumer<String> report)
             throws IOException, SQLException {
-        long cutId = requireNonNull(cut.get(Copy.senderOf(stream)))
-                .output(stream)
-                .last()
-                .id();
-        long postedId = record.endOf(stream);
+        Position end = requireNonNull(cut.get(Copy.senderOf(stream))).output(stream).last();
+        Position posted = record.endOf(stream);
         List<Block> blocks = caused.getOrDefault(stream, List.of());
-        if (postedId != cutId && Generations.of(postedId) <= highestGeneration && Ledgers.isRecorded(stream)) {
+        if (!posted.equals(end) && Generations.of(posted.id()) <= highestGeneration && Ledgers.isRecorded(stream)) {
             // One that a newer copy has filled beyond the cut has the leftovers' trades already.
-            report.accept("the ledger has " + stream + " through ID " + postedId + ", although the cut is at " + cutId);
-        } else if (postedId == cutId && !blocks.isEmpty() && Ledgers.isRecorded(stream)) {
+            report.accept("the ledger has " + stream + " through ID " + posted.id() + ", although the cut is at " + end.id());
+        } else if (posted.equals(end) && !blocks.isEmpty() && Ledgers.isRecorded(stream)) {
             record.jump(stream, blocks.get(0).after());
         }
         for (Block block : blocks) {
-            long id = record.endOf(stream);
-            if (block.after().id() <= id
-                    && id < block.last().id()
-                    && (postedId == cutId || Ledgers.isRecorded(stream))) {
-                record.post(stream, Blocks.slice(block, id, Long.MAX_VALUE));
+            posted = record.endOf(stream);
+            if (block.after().id() <= posted.id() && posted.id() < block.last().id()) {
+                Block rest = Blocks.slice(block, posted.id(), Long.MAX_VALUE);
+                if (rest.after().equals(posted)) {
+                    record.post(stream, rest);
+                }
             }
         }
-        if (Ledgers.isRecorded(stream)) {
-            record.jump(stream, next);
+        if (Ledgers.isRecorded(stream)) { record.jump(stream, next);
         }
     }
 

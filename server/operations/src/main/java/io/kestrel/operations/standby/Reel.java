@@ -43,6 +43,7 @@ final class Reel<T> {
     private final Writer out = new Writer();
     private long fileBytes = FILE_BYTES;
     private volatile long end;
+    private volatile @Nullable T newest;
     private volatile boolean hasNewFiles = true;
 
     private Reel(Path folder, Class<T> type, ToLongFunction<T> afterOf, ToLongFunction<T> lastOf) throws IOException {
@@ -76,6 +77,11 @@ final class Reel<T> {
 
     long end() {
         return end;
+    }
+
+    /** The last record that this run has appended, even if it was empty. */
+    T newest() {
+        return requireNonNull(newest);
     }
 
     /** Without the newest file. */
@@ -120,6 +126,7 @@ final class Reel<T> {
     void append(T record) throws IOException {
         goOnAfter(afterOf.applyAsLong(record));
         if (lastOf.applyAsLong(record) == end) {
+ newest = record;
             return;
         }
         if (fileBytes >= FILE_BYTES) {
@@ -132,6 +139,7 @@ final class Reel<T> {
             file.write(sealed.byteArray(), sealed.wrapAdjustment(), sealed.capacity());
         }
         fileBytes += sealed.capacity();
+ newest = record;
         end = lastOf.applyAsLong(record);
     }
 

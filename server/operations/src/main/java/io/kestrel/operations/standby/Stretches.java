@@ -25,6 +25,15 @@ final class Stretches {
         return reel.start() <= id && id < reel.end();
     }
 
+    /** Whether the stream passes through a position, as far as the reel has it. */
+    boolean has(Position position) throws IOException {
+        long id = position.id();
+        Position last = reel.newest().last();
+        return id >= last.id()
+                ? position.equals(last)
+                : reel.start() <= id && Blocks.slice(cursor.after(id), id, id + 1).after().equals(position);
+    }
+
     /** The block is valid until the next call. */
     Block after(long id) throws IOException {
         long lastId = Math.min(reel.end(), id + MOST_MESSAGES);

@@ -1,0 +1,38 @@
+package io.kestrel.cli;
+
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.nio.file.Path;
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A forced admission uses IDs again that the standby's ledger has. */
+class ForcedWithAStandbyTest {
+    private static final String PAYOUT = "withdraw --account 20 --asset 0 --amount 30 --id out";
+
+    @TempDir
+    private Path dir;
+
+    @Test
+    void theKeeperFollowsTheSurvivorsRequestsAndItsSiteCanBePromoted() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            Disks disks = new Disks(local, dir);
+            local.ok("deposit --account 20 --asset 0 --amount 100 --id in");
+            Path stale = disks.copyOf("oms-1-a");
+            SitesTest.awaitFarRecord(local);
+            disks.force("oms-1-a", stale);
+            local.ok(Tapes.load(dir, 2_000, 1));
+            SitesTest.awaitStandby(local, local.process("keeper-standby"));
+            SitesTest.confirm(local, PAYOUT);
+            List<String> balances = local.ok("balances");
+            List<String> requests = local.ok("requests --account 1");
+
+            SitesTest.killTheServingSite(local);
+            local.ok(SitesTest.PROMOTE + "standby");
+            assertThat(local.ok("balances")).isEqualTo(balances);
+            assertThat(local.ok("requests --account 1")).isEqualTo(requests);
+            SitesTest.assertWholeRecord(local);
+        }
+    }
+}
