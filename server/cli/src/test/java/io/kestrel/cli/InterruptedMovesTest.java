@@ -136,21 +136,24 @@ class InterruptedMovesTest {
     }
 
     @Test
-    void upIsRefusedInASwitchoverWhoseKeeperHasLostItsDisk() throws IOException {
+    void nothingElseFinishesASwitchoverWhoseKeeperHasLostItsDisk() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            local.ok(Tapes.load(dir, 2_000, 1));
+            local.awaitStatus("a trim", status -> status.stream("trades-1").filter(now -> now.trimmedId() > 0).isPresent());
             moveTheLeaders(local);
             local.ok("stop keeper-standby");
             for (String node : List.of("keeper-standby", "ledger-standby-1")) {
                 IoUtil.delete(folderOf(local, node).toFile(), false);
             }
 
-            try (Cluster cluster = local.open()) {
-                KnownBug.expectFailure(
-                        "vault-4",
-                        "Expecting code to raise",
-                        () -> assertThatThrownBy(new SiteSteps(cluster)::requireMoveFinished)
-                                .hasMessageContaining("is unfinished"));
-            }
+            local.ok("setup");
+            local.run("node ledger-standby-1").failedWith(1, "the switchover to standby is unfinished");
+            local.ok("switchover --to standby");
+            SitesTest.assertWholeRecord(local);
+
+            // As after a reboot in the last step.
+            local.ok("down");
+            local.ok("switchover --to standby");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.cli.process;
 
+import io.kestrel.operations.site.RecordHandover;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Connections;
 import io.kestrel.client.RevokedKeys;
@@ -25,7 +26,8 @@ final class LedgerProcess {
                 Connections connections =
                         new Connections(start.key(), cluster.secrets().nodeTls(start.node()));
                 Bus bus = cluster.busOver(connections)) {
-            Sites sites = start.config().sites();
+            if (!isLeaving) { new RecordHandover(cluster).requireMayPost(start.node(), bus); }
+Sites sites = start.config().sites();
             ToLongFunction<String> releaseLimit = isLeaving
                     ? new FarLedgerWatch(
                             connections.node(sites.keeperAt(sites.standby()).member()))::recordedId

@@ -1,5 +1,6 @@
 package io.kestrel.operations.setup;
 
+import io.kestrel.operations.site.RecordHandover;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
@@ -43,7 +44,14 @@ public final class Setup {
         }
     }
 
+    /** In a switchover they are all there, apart from the new site's ledgers, which must wait for it. */
     public static void registerConsumers(Cluster cluster) {
+        if (!new RecordHandover(cluster).isPending(cluster.bus())) {
+            registerAllConsumers(cluster);
+        }
+    }
+
+    public static void registerAllConsumers(Cluster cluster) {
         cluster.prepareBus();
         consumers(cluster.config()).forEach(consumer -> cluster.bus().call(consumer, TIMEOUT));
     }

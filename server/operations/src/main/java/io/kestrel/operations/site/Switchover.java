@@ -91,6 +91,8 @@ public final class Switchover {
         }
         // One that was started before the move would join with a folder that its next start sets aside.
         new SiteSteps(cluster).requireStoppedElsewhere(sites.waiting(), saidStopped);
+        // The last switchover may have left their cursors, which would pass for this one's handover.
+        new SiteSteps(cluster).retireOtherLedgers();
         stop(Ledgers.all(cluster.config()));
         awaitRecord(sites.keeperAt(sites.standby()), "Only the ledgers were stopped; start them, or run this again");
     }
@@ -119,16 +121,20 @@ public final class Switchover {
     private void finish() throws IOException {
         KeeperFolder keeper = new KeeperFolder(sites.keeperAt(sites.serving()));
         List<NodeConfig> nodes = cluster.config().nodes();
-        if (keeper.isInUse()) {
+        RecordHandover handover = new RecordHandover(cluster);
+if (keeper.isInUse()) {
             startTheRecordsKeepers(keeper);
+        } else if (handover.isNoted() && !cluster.process(Keeper.ledgerAmong(sites.waiting()).name()).isRunning()) {
+            // After a reboot the replicas wait for its word.
+            StandbyStatus.launchKeeper(cluster);
         }
         start(nodes.stream().filter(node -> node.isReplica() || isGateway(node)).toList());
         if (keeper.hasCopy()) {
             startHere(sites.waiting().stream().filter(NodeConfig::isReplica).toList());
         }
         moveGroups();
-        if (!newLedgerHoldsTheTrim()) {
-            // Its host may have lost its disk since the move began.
+        if (handover.isPending(cluster.bus())) {
+            // The keeper's host may have lost its disk since the move began.
             keeper.recall();
             startTheRecordsKeepers(keeper);
             awaitRecord(
@@ -136,7 +142,8 @@ public final class Switchover {
                     "It may be copying from the ledgers of " + sites.standby()
                             + ". See that they run, and run this again");
         }
-        Setup.registerConsumers(cluster);
+        Setup.registerAllConsumers(cluster);
+handover.note();
         stop(List.of(keeper.keeper()));
         // The lock keeps out a supervisor that would start the keeper again.
         try (FileDisk locked = FileDisk.lock(keeper.keeper().dataDir())) {
@@ -168,13 +175,7 @@ public final class Switchover {
                 .toList());
     }
 
-    /** It is registered only once it is known to have the whole record. */
-    private boolean newLedgerHoldsTheTrim() {
-        String cursor =
-                Ledgers.cursorOf(Keeper.ledgerAmong(cluster.config().nodes()).name());
-        return cluster.bus().call(new BusCall.Describe(Streams.trades(1)), PATIENCE).consumers().stream()
-                .anyMatch(consumer -> consumer.consumer().equals(cursor));
-    }
+    
 
     /**
      * A new member finds the other groups only through their new members, so every group gets some before any crosses. They then cross

@@ -1,0 +1,69 @@
+package io.kestrel.operations.site;
+
+import java.time.Duration;
+import java.util.List;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.io.IOException;
+import io.kestrel.operations.DurableFiles;
+import io.kestrel.platform.real.disk.PrivateFiles;
+import io.kestrel.operations.standby.Keeper;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.database.Ledgers;
+import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.client.Bus;
+import io.kestrel.operations.Cluster;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * Whether the last switchover has brought the record to the site that serves. The bus owns that fact, as it outlives any one disk: the
+ * switchover alone registers the cursor of that site's first ledger, once the keeper has filled it.
+ */
+public record RecordHandover(Cluster cluster) {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    public boolean isPending(Bus bus) {
+        if (!followsASwitchover()) {
+            return false;
+        }
+        List<String> cursors = bus.call(new BusCall.Describe(Streams.trades(1)), PATIENCE).consumers().stream()
+                .map(BusCall.Cursor::consumer)
+                .toList();
+        return !cursors.contains(Ledgers.cursorOf(firstLedger().name()))
+                && cluster.config().sites().waiting().stream()
+                        .anyMatch(node -> node.group().equals(NodeConfig.LEDGER) && cursors.contains(Ledgers.cursorOf(node.name())));
+    }
+
+    /** The first ledger would register itself, and take all that has been trimmed for lost. */
+    public void requireMayPost(NodeConfig ledger, Bus bus) throws IOException {
+        if (followsASwitchover() && ledger.equals(firstLedger()) && !isNoted()) {
+            if (isPending(bus)) {
+                throw new SiteSteps(cluster).unfinishedMove();
+            }
+            note();
+        }
+    }
+
+    /** Whether this host has seen the handover done. That lets its ledger start without the bus. */
+    boolean isNoted() {
+        return Files.exists(noteFile());
+    }
+
+    void note() throws IOException {
+        PrivateFiles.folder(requireNonNull(noteFile().getParent()));
+        DurableFiles.write(noteFile(), "");
+    }
+
+    private Path noteFile() {
+        return cluster.file().resolveSibling("generations").resolve("handover-" + cluster.config().sites().moves().size());
+    }
+
+    private boolean followsASwitchover() {
+        return cluster.config().sites().lastMove().filter(move -> !move.promotion()).isPresent();
+    }
+
+    private NodeConfig firstLedger() {
+        return Keeper.ledgerAmong(cluster.config().nodes());
+    }
+}
