@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -42,6 +43,23 @@ class ContainersTest {
     }
 
     @Test
+    void sixHostsSwitchOverAndPromoteAlthoughEachStepIsInterrupted() throws IOException {
+        inANamespace("python3", "two-sites.py moves", (printed, witnesses) -> assertThat(printed)
+                .anyMatch(line -> line.startsWith("west serves, and the standby site primary"))
+                .anyMatch(line -> line.startsWith("primary serves"))
+                .contains("40 requests")
+                .noneMatch(line -> line.matches(".*undid posted entries in [1-9].*"))
+                .filteredOn(line -> line.contains("its entries add up"))
+                .hasSize(2));
+    }
+
+    @Test
+    void aRestoreOnAnotherHostTakesWhatOnlyTheStandbyHas() throws IOException {
+        inANamespace("python3", "two-sites.py restore", (printed, witnesses) -> assertThat(String.join("\n", printed))
+                .containsSubsequence("See that keeper-west runs", "revoke trade key 1 of 1", "transfer payout", "withdrawal", "its entries add up"));
+    }
+
+    @Test
     void aWitnessOnADiskIsRefusedAndListeningBeyondLoopbackNeedsTls() throws IOException {
         try (TestCluster local = new TestCluster(dir)) {
             Path file = Cluster.fileIn(dir);
@@ -60,7 +78,7 @@ class ContainersTest {
         }
     }
 
-    /** Runs a script as root of a new network namespace, and checks what it printed and its folder of witnesses. */
+    /** Runs a script, with any first arguments, as root of a new network namespace, and checks what it printed and its folder of witnesses. */
     private void inANamespace(String interpreter, String script, BiConsumer<List<String>, Path> check)
             throws IOException {
         List<String> unshare = List.of(Programs.find("unshare").toString(), "--map-root-user", "--net");
@@ -70,13 +88,13 @@ class ContainersTest {
         Path witnesses = Files.createTempDirectory(Path.of("/dev/shm"), "kestrel-test");
         try {
             List<String> command = new ArrayList<>(unshare);
-            command.addAll(List.of(
-                    Programs.find(interpreter).toString(),
-                    "src/test/resources/" + script,
+            command.add(Programs.find(interpreter).toString());
+command.addAll(List.of(("src/test/resources/" + script).split(" ", -1)));
+command.addAll(List.of(
                     dir.toString(),
                     witnesses.toString()));
             command.addAll(Run.commandLine(List.of()));
-            check.accept(Run.of(command).lines(), witnesses);
+            check.accept(Run.of(command, Duration.ofMinutes(script.endsWith("moves") ? 14 : 5)).lines(), witnesses);
         } finally {
             IoUtil.delete(witnesses.toFile(), false);
         }

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.process.Jvm;
@@ -36,7 +37,9 @@ record Run(int exit, String out, String err) {
         return Jvm.kestrel(flags, arguments);
     }
 
-    static Run of(List<String> commandLine) {
+    static Run of(List<String> commandLine) { return of(commandLine, Duration.ofMinutes(5)); }
+
+ static Run of(List<String> commandLine, Duration limit) {
         try {
             Path out = Files.createTempFile("kestrel-", ".out");
             Path err = Files.createTempFile("kestrel-", ".err");
@@ -46,7 +49,7 @@ record Run(int exit, String out, String err) {
                     .start();
             try {
                 int exit =
-                        process.onExit().orTimeout(5, TimeUnit.MINUTES).join().exitValue();
+                        process.onExit().orTimeout(limit.toSeconds(), TimeUnit.SECONDS).join().exitValue();
                 return new Run(exit, Files.readString(out), Files.readString(err));
             } finally {
                 process.destroyForcibly();

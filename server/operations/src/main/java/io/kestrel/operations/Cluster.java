@@ -215,7 +215,7 @@ public final class Cluster implements AutoCloseable {
             return usual;
         }
         NodeClient sure = unrevocable().node(node.member());
-        return node.group().equals(NodeConfig.LEDGER) ? sure : usual.askingStatusThrough(sure);
+        return node.group().equals(NodeConfig.LEDGER) || node.isKeeper() ? sure : usual.askingStatusThrough(sure);
     }
 
     private synchronized Connections unrevocable() {

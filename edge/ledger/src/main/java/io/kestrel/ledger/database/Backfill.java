@@ -1,5 +1,6 @@
 package io.kestrel.ledger.database;
 
+import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.record.Blocks;
 import io.kestrel.ledger.record.Export;
@@ -45,6 +46,27 @@ public final class Backfill implements AutoCloseable {
                 passOver(missing.gap());
             }
         });
+    }
+
+    /** Adds what another copy has of a range and the database lacks. It stops where that copy is of another history. */
+    public void copy(RecordSource other, long afterId, long lastId) throws SQLException {
+        for (long id = afterId; id < lastId; ) {
+            long fromId = id;
+            Piece own = tables.in(stream, posted -> posted.read(fromId));
+            Piece next = own instanceof Piece.Held ? own : other.read(stream, fromId);
+            if (next instanceof Piece.Missing missing) {
+                skipTo(missing.gap().to());
+                id = missing.gap().to().id();
+            } else if (next instanceof Piece.Held held
+                    && !(own instanceof Piece.End && !held.block().after().equals(cursor()))) {
+                if (!(own instanceof Piece.Held)) {
+                    post(held.block());
+                }
+                id = held.block().last().id();
+            } else {
+                return;
+            }
+        }
     }
 
     /** Moves the cursor beyond a gap. If a restore made that gap, whatever the database lacks of it is not lost. */

@@ -38,6 +38,9 @@ public final class RecoveryCommands {
 
     /** A command that runs while order management may be away. */
     abstract static class RecoveryCommand extends ClusterCommand {
+        @Option(names = "--without-standby", description = "The standby site is lost too. Give up whatever only its ledger has.")
+        boolean withoutStandby;
+
         abstract void recover(Cluster cluster) throws IOException;
 
         @Override
@@ -127,8 +130,8 @@ public final class RecoveryCommands {
 
         @Override
         void recover(Cluster cluster) throws IOException {
-            boolean chooses = planOut != null || acceptLoss || busLost || leastGeneration != 0 || missingFolder != null;
-            if (recordOnly && (chooses || planIn != null)) {
+            boolean chooses = planOut != null || acceptLoss || busLost || leastGeneration != 0 || missingFolder != null || withoutStandby;
+ if (recordOnly && (chooses || planIn != null)) {
                 throw new IllegalArgumentException("--record-only takes only --from");
             }
             if (planIn != null && chooses) {
@@ -174,7 +177,7 @@ public final class RecoveryCommands {
                 throw new IllegalArgumentException(
                         "some nodes are on other hosts: run this once with --write-plan, and then on each host with --plan");
             }
-            var choices = new Planner.Choices(acceptLoss, leastGeneration, missingFolder);
+            var choices = new Planner.Choices(acceptLoss, leastGeneration, missingFolder, !withoutStandby);
             new AskedNodes(cluster).awaitEarlierOnes();
             boolean startsNodes = planOut == null && !busLost;
             if (startsNodes) {
@@ -229,7 +232,7 @@ public final class RecoveryCommands {
 
         @Override
         void recover(Cluster cluster) throws IOException {
-            Survivor survivor = new Survivor(cluster, name, System.out::println);
+            Survivor survivor = new Survivor(cluster, name, !withoutStandby, System.out::println);
             if (!accepted) {
                 survivor.examine();
                 throw new IllegalArgumentException("nothing was changed; to go on, add --accept-data-loss");

@@ -1,5 +1,7 @@
 package io.kestrel.cli.process;
 
+import io.kestrel.operations.Cluster;
+import io.kestrel.ledger.RowsDesk;
 import io.kestrel.client.Connections;
 import io.kestrel.client.RevokedKeys;
 import io.kestrel.config.ClusterFile;
@@ -17,11 +19,12 @@ final class KeeperProcess {
     private KeeperProcess() {}
 
     static void run(NodeStart start) throws IOException {
-        try (FileDisk disk = FileDisk.lock(start.node().dataDir())) {
+        // In a switchover it runs as before the move, so the file is read afresh.
+try (FileDisk disk = FileDisk.lock(start.node().dataDir()); Cluster filed = start.cluster().reopen()) {
             new KeeperFolder(start.node())
-                    .requireNeeded(ClusterFile.read(start.cluster().file()).sites());
+                    .requireNeeded(filed.config().sites());
             NodeConfig ledger = Keeper.ledgerAmong(start.config().sites().waiting());
-            new SiteFolders(start.cluster()).prepare(ledger);
+            new SiteFolders(filed).prepare(ledger);
             keep(start, disk, ledger);
         }
     }
@@ -47,7 +50,7 @@ final class KeeperProcess {
                                     Metric.ALARM,
                                     "record_damaged",
                                     !keeper.status().alarms().isEmpty()));
-            start.answerWith(NodeConfig.KEEPER, keeper::status, revoked);
+            start.answerWith(NodeConfig.KEEPER, keeper::status, revoked, status -> new RowsDesk(loop, keeper::readRows, revoked::contains, status));
             start.serve(revoked);
         }
     }

@@ -1,5 +1,7 @@
 package io.kestrel.cli.process;
 
+import java.util.function.UnaryOperator;
+import io.kestrel.platform.Link;
 import io.kestrel.client.RevokedKeys;
 import io.kestrel.client.Vouchers;
 import io.kestrel.config.ClusterConfig;
@@ -165,13 +167,13 @@ record NodeStart(
 
     /** For a node that takes nothing else at its address. */
     void answerStatus(String kind, Supplier<String> trouble, RevokedKeys revoked) {
-        answerWith(kind, () -> StatusDesk.serving(node.name(), trouble.get(), List.of()), revoked);
-    }
+        answerWith(kind, () -> StatusDesk.serving(node.name(), trouble.get(), List.of()), revoked, desk -> desk); }
 
-    void answerWith(String kind, Supplier<NodeStatus> status, RevokedKeys revoked) {
+    /** {@code front} may put a listener before the one that gives the status. */
+void answerWith(String kind, Supplier<NodeStatus> status, RevokedKeys revoked, UnaryOperator<Link.Listener> front) {
         var desk = new StatusDesk(loop, kind, status, revoked::contains, revoked::isCurrent);
         loop.call(() -> {
-            loop.network().listen(node.listening(), TraderMessage.MAX_FRAME_BYTES, desk);
+            loop.network().listen(node.listening(), TraderMessage.MAX_FRAME_BYTES, front.apply(desk));
             return desk;
         });
     }

@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * Finds how far a survivor's stream is the one that was published, when that one is longer. Entries that the survivor
+ * Finds how far a survivor's stream is the one that was published or posted. Entries that the survivor
  * never got committed may have given other messages to IDs below its last.
  */
-record CommonPast(Remains remains, String stream) {
+record CommonPast(LaterMessages remains, String stream) {
     private static final int MOST_PROBES = 1000;
 
     /**

@@ -20,7 +20,8 @@ import java.util.function.Consumer;
 
 /** Gives this machine's stopped ledgers whatever a backup has of the record and they lack. No row is taken away. */
 public final class LedgerRestorer {
-    private final ClusterConfig config;
+    private final Cluster cluster;
+private final ClusterConfig config;
     private final Backup backup;
     private final Consumer<String> report;
     private final List<NodeConfig> stopped = new ArrayList<>();
@@ -32,7 +33,8 @@ public final class LedgerRestorer {
 
     public LedgerRestorer(Cluster cluster, Backup backup, Consumer<String> report) throws IOException {
         backup.requireOf(cluster.config());
-        this.config = cluster.config();
+        this.cluster = cluster;
+this.config = cluster.config();
         this.backup = backup;
         this.report = report;
         for (NodeProcess process : cluster.localProcesses()) {
@@ -58,6 +60,12 @@ public final class LedgerRestorer {
     /** Each stream then jumps to where the plan starts it. */
     void restoreAndJump(Plan plan) throws IOException {
         restoreRequests();
+        try (StandbyLedger standby = StandbyLedger.open(cluster, plan.readsStandby() && !stopped.isEmpty())) {
+            fillAndJump(plan, standby);
+        }
+    }
+
+    private void fillAndJump(Plan plan, StandbyLedger standby) throws IOException {
         forEachStream((name, stream, database) -> {
             Manifest.Published saved = backup.published(stream);
             fill(name, saved, database);
@@ -70,7 +78,10 @@ public final class LedgerRestorer {
                 }
                 database.skipTo(saved.after());
                 fill(name, saved, database);
-            } else if (postedId > saved.last().id() && !Generations.isStart(postedId)) {
+            }
+            database.copy(standby.rows(), saved.last().id(), standby.lastId(stream));
+            postedId = database.cursor().id();
+            if (postedId > saved.last().id() && !Generations.isStart(postedId)) {
                 report.accept(name + "it holds " + Wiring.range(saved.last().id(), postedId)
                         + ", which the restored balances lack");
             }

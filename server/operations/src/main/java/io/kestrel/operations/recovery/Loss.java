@@ -28,6 +28,7 @@ final class Loss {
     private final Wiring wiring;
     private final Backup backup;
     private final Remains remains;
+private final StandbyLedger standby;
     private final List<String> lines = new ArrayList<>();
     private final Set<Identity> revoked = new LinkedHashSet<>();
     private final Set<Identity> claims = new LinkedHashSet<>();
@@ -35,7 +36,8 @@ final class Loss {
     /** By changes stream, the entries of its group's history that the bus or a ledger has shown. */
     private final Map<String, Set<LostChanges.Entry>> published = new HashMap<>();
 
-    Loss(Cluster cluster, Backup backup, Remains remains) {
+    Loss(Cluster cluster, Backup backup, Remains remains, StandbyLedger standby) {
+this.standby = standby;
         this.cluster = cluster;
         this.wiring = new Wiring(cluster.config());
         this.backup = backup;
@@ -75,6 +77,7 @@ final class Loss {
         if (Streams.kind(stream).equals("changes")) {
             addChanges(stream, savedId, postedId);
         }
+addTradesAtStandby(stream, Math.max(savedId, postedId));
     }
 
     /** Returns where the stream ends on the bus. */
@@ -91,7 +94,8 @@ final class Loss {
         } else if (tail.id() > saved.id()) {
             add(stream + ": " + Wiring.range(saved.id(), tail.id()) + describeHolders(bus, saved.id()));
         }
-        if (tail.id() < knownId) {
+        addTradesAtStandby(stream, Math.max(tail.id(), knownId));
+if (tail.id() < knownId) {
             add(stream + ": whatever followed ID " + saved.id() + ". Nothing proves how much, because the bus has lost "
                     + Wiring.range(tail.id(), knownId));
         } else if (tail.id() == saved.id() && !tail.equals(saved)) {
@@ -139,9 +143,16 @@ final class Loss {
         }
     }
 
+    private void addTradesAtStandby(String stream, long knownId) {
+        long lastId = standby.lastId(stream);
+        if (Streams.kind(stream).equals("trades") && lastId > knownId && !Generations.isStart(lastId)) {
+            add(stream + ": " + Wiring.range(knownId, lastId) + ", which only the standby site has posted");
+        }
+    }
+
     private void addChanges(String stream, long afterId, long lastId) throws IOException {
         addChanges(stream, new LostChanges(remains, stream, afterId, lastId));
-        LostChanges.atStandby(cluster, stream, Math.max(afterId, lastId)).ifPresent(later -> addChanges(stream, later));
+        addChanges(stream, standby.changesAfter(stream, Math.max(afterId, lastId)));
     }
 
     private void addChanges(String stream, LostChanges changes) {

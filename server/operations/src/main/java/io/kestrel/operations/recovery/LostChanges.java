@@ -29,7 +29,7 @@ final class LostChanges {
     private final Set<Entry> entries = new HashSet<>();
     private long unnamed;
 
-    LostChanges(Remains remains, String stream, long afterId, long lastId) throws IOException {
+    LostChanges(LaterMessages remains, String stream, long afterId, long lastId) throws IOException {
         this.stream = stream;
         Reader message = new Reader();
         List<String> unread = remains.read(stream, afterId, lastId, block -> {
@@ -44,17 +44,7 @@ final class LostChanges {
         unread.forEach(range -> lines.add(stream + ": " + range + ", which neither the bus nor a ledger can supply"));
     }
 
-    /** The keeper posts without the bus. Its ledger does not run, so only its own host can read it. */
-    static Optional<LostChanges> atStandby(Cluster cluster, String stream, long afterId) throws IOException {
-        Sites sites = cluster.config().sites();
-        if (!sites.hasStandby() || !cluster.isLocal(sites.keeperAt(sites.standby()))) {
-            return Optional.empty();
-        }
-        try (Cluster both = cluster.spanningSites()) {
-            Remains remains = new Remains(both, true);
-            return Optional.of(new LostChanges(remains, stream, afterId, remains.postedId(stream)));
-        }
-    }
+    
 
     /** A line for each transfer, revocation and other change, and for each part that nobody can supply. */
     List<String> lines() {

@@ -45,9 +45,10 @@ public final class Planner {
      *
      * @param generation one that is known to be above all that were used, or 0
      * @param missingFolder where to write, as CSV, what the backup lacks and the bus or a ledger has
+     * @param readsStandby false if a standby site is lost too
      */
     public record Choices(
-            boolean acceptLoss, long generation, @Nullable Path missingFolder) {}
+            boolean acceptLoss, long generation, @Nullable Path missingFolder, boolean readsStandby) {}
 
     private final Cluster cluster;
     private final Backup backup;
@@ -67,9 +68,16 @@ public final class Planner {
         requireBus();
         requireEveryStreamInTheFile();
         GenerationSearch generations = new GenerationSearch(cluster, backup);
-        Remains remains = new Remains(cluster, false);
-        Loss loss = new Loss(cluster, backup, remains);
         Map<String, LastWord.Heard> heard = new LastWord(cluster, backup, false).hear();
+        // The keeper has followed order management until now.
+        try (StandbyLedger standby = StandbyLedger.open(cluster, choices.readsStandby())) {
+            return withTheBus(choices, generations, heard, standby);
+        }
+    }
+
+    private Plan withTheBus(Choices choices, GenerationSearch generations, Map<String, LastWord.Heard> heard, StandbyLedger standby) throws IOException {
+        Remains remains = new Remains(cluster, false);
+        Loss loss = new Loss(cluster, backup, remains, standby);
         awaitLedgers(loss);
         Map<String, Position> tails = new TreeMap<>();
         List<Plan.Tail> busTails = new ArrayList<>();
@@ -79,9 +87,9 @@ public final class Planner {
             long lastId = Math.max(postedId, bus.tail().id());
             tails.put(stream, loss.compare(stream, bus, postedId));
             busTails.add(new Plan.Tail(stream, bus.tail()));
-            generations.onId(lastId);
+            generations.onId(Math.max(lastId, standby.lastId(stream)));
             askFence(stream, generations);
-            save(remains, stream, loss.savedEnd(stream).id(), lastId, choices.missingFolder());
+            saveMissing(remains, standby, stream, lastId, choices.missingFolder());
         }
         for (String group : new Wiring(cluster.config()).ofKind("oms")) {
             loss.compare(group, heard.get(group), tails);
@@ -97,19 +105,20 @@ public final class Planner {
         requireStopped(node -> true);
         GenerationSearch generations = new GenerationSearch(cluster, backup);
         Remains remains = new Remains(cluster, true);
-        Loss loss = new Loss(cluster, backup, remains);
+        Map<String, LastWord.Heard> heard = new LastWord(cluster, backup, true).hear();
+        try (StandbyLedger standby = StandbyLedger.open(cluster, choices.readsStandby())) {
+        Loss loss = new Loss(cluster, backup, remains, standby);
         for (String stream : cluster.config().publishedStreams()) {
             long postedId = remains.postedId(stream);
-            generations.onId(postedId);
+            generations.onId(Math.max(postedId, standby.lastId(stream)));
             loss.compareWithoutBus(stream, postedId);
-            save(remains, stream, loss.savedEnd(stream).id(), postedId, choices.missingFolder());
+            saveMissing(remains, standby, stream, postedId, choices.missingFolder());
         }
-        Map<String, LastWord.Heard> heard = new LastWord(cluster, backup, true).hear();
         for (String group : new Wiring(cluster.config()).ofKind("oms")) {
             loss.compare(group, heard.get(group), Map.of());
         }
         return decide(choices, generations, loss, true, Map.of(), List.of());
-    }
+    }}
 
     /**
      * The plan of an interrupted restore of this backup, if the choices allow it, it is still current and its generation has
@@ -120,7 +129,7 @@ public final class Planner {
                 .filter(plan -> plan.generation() == cluster.config().generation()
                         && plan.generation() >= choices.generation()
                         && plan.backupTimeMs() == backup.manifest().timeMs()
-                        && plan.busLost() == busLost
+                        && plan.busLost() == busLost && (choices.readsStandby() || !plan.readsStandby())
                         && (choices.acceptLoss() || !plan.losesData()))
                 .findFirst();
         if (begun.isPresent()) {
@@ -143,11 +152,20 @@ public final class Planner {
     /** Saves what making this plan would have. Call it once the ledgers are stopped, since one that is starting cannot be read. */
     public void saveMissing(Plan begun, Path folder) throws IOException {
         Remains remains = new Remains(cluster, begun.busLost());
-        Loss loss = new Loss(cluster, backup, remains);
-        for (String stream : cluster.config().publishedStreams()) {
-            long busId = begun.busLost() ? 0 : describe(stream).tail().id();
-            save(remains, stream, loss.savedEnd(stream).id(), Math.max(remains.postedId(stream), busId), folder);
+        try (StandbyLedger standby = StandbyLedger.open(cluster, begun.readsStandby())) { for (String stream : cluster.config().publishedStreams()) { long busId = begun.busLost() ? 0 : describe(stream).tail().id();
+            saveMissing(remains, standby, stream, Math.max(remains.postedId(stream), busId), folder); }
         }
+    }
+
+    /** {@code remains} reach {@code knownId}, and the standby's ledger may go on from there. */
+    private void saveMissing(Remains remains, StandbyLedger standby, String stream, long knownId, @Nullable Path folder) throws IOException {
+        long savedId = backup.positionsOf(new Wiring(cluster.config()).senderOf(stream)).output(stream).last().id();
+        LaterMessages both = (name, afterId, lastId, visitor) -> {
+            List<String> unread = new ArrayList<>(remains.read(name, afterId, knownId, visitor));
+            unread.addAll(standby.read(name, Math.max(afterId, knownId), lastId, visitor));
+            return unread;
+        };
+        save(both, stream, savedId, Math.max(knownId, standby.lastId(stream)), folder);
     }
 
     private List<Plan> unfinishedPlans() throws IOException {
@@ -220,7 +238,7 @@ public final class Planner {
                 System.currentTimeMillis(),
                 busTails,
                 PlanAge.foldersBefore(cluster, generation),
-                withUnfinished(Plan::claims, loss.claims()));
+                withUnfinished(Plan::claims, loss.claims()), choices.readsStandby() && !loss.isNothing());
     }
 
     /** The folders that told an unfinished restore of its keys can no longer be run. */
@@ -249,7 +267,7 @@ public final class Planner {
         }
     }
 
-    private void save(Remains remains, String stream, long afterId, long lastId, @Nullable Path folder)
+    private void save(LaterMessages remains, String stream, long afterId, long lastId, @Nullable Path folder)
             throws IOException {
         if (folder != null) {
             try (CsvFile file = CsvFile.besideEarlierOnes(folder, stream)) {

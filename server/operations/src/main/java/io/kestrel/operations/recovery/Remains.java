@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads what was published after a backup or a survivor ends: from the ledgers, and then from the bus. */
-record Remains(Cluster cluster, boolean busLost) {
+record Remains(Cluster cluster, boolean busLost) implements LaterMessages {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
     /** How far any ledger that can be read has posted a stream; 0 if there is none. */
@@ -45,8 +45,7 @@ record Remains(Cluster cluster, boolean busLost) {
         return postedId;
     }
 
-    /** Visits the messages after one ID, through another. Returns the ranges that it had to pass over, apart from jumps. */
-    List<String> read(String stream, long afterId, long lastId, Consumer<Block> visitor) throws IOException {
+    @Override public List<String> read(String stream, long afterId, long lastId, Consumer<Block> visitor) throws IOException {
         Progress progress = new Progress(afterId, visitor);
         if (afterId < lastId && isRecorded(stream)) {
             try (LedgerRecord record = new LedgerRecord(cluster)) {
@@ -85,9 +84,10 @@ record Remains(Cluster cluster, boolean busLost) {
         return Ledgers.isRecorded(stream) && !Ledgers.all(cluster.config()).isEmpty();
     }
 
-    private static final class Progress implements Consumer<Block> {
+    /** Passes blocks on, and notes the ranges between them. */
+static final class Progress implements Consumer<Block> {
         private final Consumer<Block> visitor;
-        private final List<String> passed = new ArrayList<>();
+        final List<String> passed = new ArrayList<>();
         private long id;
 
         Progress(long afterId, Consumer<Block> visitor) {

@@ -39,6 +39,7 @@ public final class Survivor {
     private final String name;
     private final String group;
     private final Wiring wiring;
+private final boolean readsStandby;
     private final Consumer<String> report;
 
     /** What others hold, by the name to give in a message. */
@@ -53,6 +54,12 @@ public final class Survivor {
     private final Set<Identity> revoked = new LinkedHashSet<>();
 
     public Survivor(Cluster cluster, String name, Consumer<String> report) {
+        this(cluster, name, true, report);
+    }
+
+    /** {@code readsStandby} is false if a standby site is lost too. */
+public Survivor(Cluster cluster, String name, boolean readsStandby, Consumer<String> report) {
+this.readsStandby = readsStandby;
         this.cluster = cluster;
         this.name = name;
         this.group = cluster.config().node(name).group();
@@ -171,13 +178,12 @@ public final class Survivor {
     private List<String> lostChanges(Positions own) throws IOException {
         String stream = Streams.changes(Streams.source(group));
         List<String> lines = new ArrayList<>(lostPublished(stream, own));
-        long knownId = givenUp.isEmpty()
-                ? own.output(stream).last().id()
-                : givenUp.get(0).tail().id();
-        LostChanges.atStandby(cluster, stream, knownId).ifPresent(later -> {
+        try (StandbyLedger standby = StandbyLedger.open(cluster, readsStandby)) {
+            LostChanges later = standby.changesAfter(
+                    stream, givenUp.isEmpty() ? commonId(standby, stream, own) : givenUp.get(0).tail().id());
             lines.addAll(later.lines());
             revoked.addAll(later.revoked());
-        });
+        }
         return lines;
     }
 
@@ -194,9 +200,7 @@ public final class Survivor {
             return List.of();
         }
         Remains remains = new Remains(cluster, false);
-        Positions.Output applied = Positions.of(cluster.node(name).status(CALL)).output(stream);
-        long commonId = new CommonPast(remains, stream)
-                .lastId(applied, own.output(stream).last(), probes -> contradicted(stream, probes));
+        long commonId = commonId(remains, stream, own);
         LostChanges lost =
                 new LostChanges(remains, stream, commonId, givenUp.get(0).tail().id());
         revoked.addAll(lost.revoked());
@@ -207,6 +211,11 @@ public final class Survivor {
                     + ", or restore the cluster from a backup.");
         }
         return lost.lines();
+    }
+
+    private long commonId(LaterMessages theirs, String stream, Positions own) throws IOException {
+        Positions.Output applied = Positions.of(cluster.node(name).status(CALL)).output(stream);
+        return new CommonPast(theirs, stream).lastId(applied, own.output(stream).last(), probes -> contradicted(stream, probes));
     }
 
     private boolean isBusBehind(String stream, long id) {

@@ -195,6 +195,12 @@ final class Copy {
         return appliedEntries() > before;
     }
 
+    void advanceToTheEnd() throws IOException {
+        for (boolean moved = true; moved; ) {
+            moved = advance();
+        }
+    }
+
     /** Says why this is no cut, or nothing. The first snapshots are of different moments, so the logs must first bring them together. */
     String flaw() {
         for (Part part : parts.values()) {

@@ -44,11 +44,10 @@ final class FarRecord implements Closeable {
     private final Map<String, Stretches> sources = new HashMap<>();
     private long syncedNs = System.nanoTime();
 
-    FarRecord(Copy copy, NodeConfig ledger, String cluster, List<LedgerClient> ledgers) {
+    FarRecord(Copy copy, NodeConfig ledger, Database database, String cluster, List<LedgerClient> ledgers) {
         this.copy = copy;
         this.ledgers = ledgers;
         history = new Copies(ledgers);
-        Database database = Database.of(ledger);
         mender = new FarMender(new Tables(database, cluster), ledgers);
         for (Copy.Part part : copy.ofKind("oms")) {
             int group = Streams.source(part.group);
@@ -66,10 +65,11 @@ final class FarRecord implements Closeable {
         }
     }
 
-    /** Takes each stream a little further. Returns whether any could go on at once. */
+    /** Takes each stream a little further. Returns whether any could go on at once. A {@link KestrelException} says that only the serving ledgers could give it more. */
     boolean step() throws IOException, SQLException {
         boolean more = false;
-        boolean syncs = System.nanoTime() - syncedNs >= SYNC_NS;
+KestrelException silence = null;
+boolean syncs = System.nanoTime() - syncedNs >= SYNC_NS;
         syncedNs = syncs ? System.nanoTime() : syncedNs;
         for (String stream : copy.streams().keySet()) {
             if (isRecorded(stream)) {
@@ -82,8 +82,7 @@ final class FarRecord implements Closeable {
                         post(stream, source.after(beforeId));
                     }
                 } else if (beforeId < source.reel.start() || endsInAnEarlierLife(stream)) {
-                    copyHistory(stream, source.reel.start());
-                }
+                    try { copyHistory(stream, source.reel.start()); } catch (KestrelException e) { silence = e; } }
                 long afterId = endOf(stream).id();
                 more |= beforeId < afterId && afterId < wantedId;
                 Recorder recorder = recorders.get(stream);
@@ -94,7 +93,15 @@ final class FarRecord implements Closeable {
                         stream, recorder == null ? afterId : recorder.durable().id());
             }
         }
-        return more;
+        if (silence != null && !more) { throw silence; }
+return more;
+    }
+
+    /** Takes each stream as far as it can go. */
+    void finish() throws IOException, SQLException {
+        for (boolean more = true; more; ) {
+            more = step();
+        }
     }
 
     /** Says why the ledger and the copy together do not make the whole record up to the cut, or nothing. */

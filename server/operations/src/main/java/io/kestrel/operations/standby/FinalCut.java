@@ -1,5 +1,6 @@
 package io.kestrel.operations.standby;
 
+import io.kestrel.ledger.database.Database;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -58,9 +59,7 @@ public final class FinalCut implements AutoCloseable {
         for (Copy.Part part : copy.parts.values()) {
             endAtDamage(part, report);
         }
-        for (boolean moved = true; moved; ) {
-            moved = copy.advance();
-        }
+        copy.advanceToTheEnd();
         if (!copy.flaw().isEmpty()) {
             throw new KestrelException("what can be read of " + copy.folder + " is no cut: " + copy.flaw());
         }
@@ -165,10 +164,8 @@ public final class FinalCut implements AutoCloseable {
 
     /** Gives the site's stopped ledger the rest of the record, and has its trades and changes go on after {@code next}. */
     public void record(NodeConfig ledger, String cluster, Position next, Consumer<String> report) throws IOException {
-        try (FarRecord record = new FarRecord(copy, ledger, cluster, List.of())) {
-            for (boolean more = true; more; ) {
-                more = record.step();
-            }
+        try (FarRecord record = new FarRecord(copy, ledger, Database.of(ledger), cluster, List.of())) {
+            record.finish();
             for (Copy.Part oms : copy.ofKind("oms")) {
                 for (Positions.Output output : oms.state.positions().outputs()) {
                     if (record.isRecorded(output.stream())) {

@@ -1,5 +1,8 @@
 package io.kestrel.operations.standby;
 
+import io.kestrel.ledger.record.Piece;
+import io.kestrel.ledger.database.Database;
+import java.time.Duration;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.config.ClusterConfig;
@@ -37,6 +40,8 @@ public final class Keeper {
     private static final long APPLY_REST_NS = 2_000_000;
     private static final long RECORD_REST_NS = 100_000_000;
     private static final long RETRY_NS = 1_000_000_000;
+    /** Less than a reader waits, so that it learns the cause. */
+    private static final Duration POSTING = Duration.ofSeconds(3);
 
     private final Platform platform;
     private final KeeperFolder folder;
@@ -47,12 +52,18 @@ public final class Keeper {
     private final Worker applier;
     private final Worker recorder;
     private final Worker mending;
+private final NodeConfig ledger;
+private final Database database;
+private final FarRows rows;
     private ClusterConfig config;
     private @Nullable Pursuit pursuit;
     private List<String> alarms = List.of();
 
     /** By the cluster's clock, the time of the copy that could be promoted. Zero if there is none. */
     private volatile long keptMs;
+
+    /** The ledger has all that the logs which were synced by then can give it. */
+    private volatile long postedAsOfNs = System.nanoTime();
 
     /** Call it on the loop. {@code disk} is the keeper's data folder. */
     public Keeper(Platform platform, ClusterConfig config, Disk disk, Key key, Function<Member, NodeClient> nodes) {
@@ -62,7 +73,10 @@ public final class Keeper {
         this.disk = disk;
         this.key = key;
         this.nodes = nodes;
-        writer = platform.worker("write");
+        ledger = ledgerAmong(config.sites().waiting());
+database = Database.of(ledger);
+rows = new FarRows(database, config.id());
+writer = platform.worker("write");
         applier = platform.worker("apply");
         recorder = platform.worker("record");
         mending = platform.worker("mend");
@@ -86,6 +100,21 @@ public final class Keeper {
 
     public void onGrowth(ClusterConfig grown) {
         config = grown;
+    }
+
+    /**
+     * Reads its ledger, for one thread that may block. It names a stream's end only once it has posted all that it has fetched, so that
+     * nothing is added behind a recovery's back.
+     */
+    public Piece readRows(String stream, long afterId) {
+        long askedNs = System.nanoTime();
+        while (afterId == Long.MAX_VALUE && postedAsOfNs - askedNs < 0) {
+            if (System.nanoTime() - askedNs > POSTING.toNanos()) {
+                throw new KestrelException(folder.keeper().name() + " has yet to post all that it has fetched");
+            }
+            LockSupport.parkNanos(APPLY_REST_NS);
+        }
+        return rows.read(stream, afterId);
     }
 
     /** It waits for something only while it could not be promoted. Its inputs say how far its ledger has come. */
@@ -158,6 +187,7 @@ public final class Keeper {
         private boolean full;
 
         private volatile boolean seeded;
+private volatile long appliedAsOfNs = postedAsOfNs;
         private volatile boolean caughtUp;
         private volatile boolean promotable;
         private volatile String flaw = "it is fetching the groups' snapshots";
@@ -240,7 +270,7 @@ public final class Keeper {
                         .map(nodes)
                         .map(LedgerClient::new)
                         .toList();
-                var record = new FarRecord(copy, ledgerAmong(config.sites().waiting()), config.id(), ledgers);
+                var record = new FarRecord(copy, ledger, database, config.id(), ledgers);
                 keepRecording(record);
                 keepMending(record.mender);
             }
@@ -254,7 +284,10 @@ public final class Keeper {
                     copy.writeCheckpoint(0);
                     loaded = true;
                 }
-                if (!loaded || !copy.advance()) {
+                long beforeNs = System.nanoTime();
+if (!loaded || !copy.advance()) {
+appliedAsOfNs = beforeNs;
+if (!loaded) { postedAsOfNs = beforeNs; }
                     LockSupport.parkNanos(APPLY_REST_NS);
                 }
             } catch (IOException e) {
@@ -285,12 +318,15 @@ public final class Keeper {
             }
             recorder.run(
                     () -> {
-                        try {
+                        long asOfNs = appliedAsOfNs;
+try {
                             boolean more = record.step();
+if (!more) { postedAsOfNs = asOfNs; }
                             recordsFlaw = record.flaw();
                             LockSupport.parkNanos(more ? 0 : RECORD_REST_NS);
                         } catch (IOException | SQLException | KestrelException e) {
-                            recordsFlaw = "its ledger cannot be filled: " + e.getMessage();
+                            if (e instanceof KestrelException) { postedAsOfNs = asOfNs; }
+recordsFlaw = "its ledger cannot be filled: " + e.getMessage();
                             LockSupport.parkNanos(RETRY_NS);
                         }
                     },

@@ -1,0 +1,223 @@
+"""two-sites.py SCENE FOLDER WITNESSES KESTREL...: run as root of a new network namespace, which becomes a switch.
+
+Each host of two sites is a namespace that has only its own folder. The operator does what the manual and the commands say.
+"""
+
+import contextlib
+import os
+import pathlib
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterable
+
+scene = sys.argv[1]
+folder, witnesses = map(pathlib.Path, sys.argv[2:4])
+PER_SITE = 3 if scene == "moves" else 1
+PRIMARY, WEST = range(1, PER_SITE + 1), range(PER_SITE + 1, 2 * PER_SITE + 1)
+DESK = 0
+holders: dict[int, subprocess.Popen[bytes]] = {}
+host_of: dict[str, int] = {}
+
+
+def home(host: int) -> pathlib.Path:
+    return folder / str(host)
+
+
+def inside(host: int) -> list[str]:
+    return ["nsenter", "--net", "--target", str(holders[host].pid)] if host != DESK else []
+
+
+def begin(host: int, words: str) -> subprocess.Popen[bytes]:
+    with (folder / f"said-{host}").open("w") as out:
+        return subprocess.Popen([*inside(host), *sys.argv[4:], *words.split(), "--config", home(host) / "cluster.toml"], stdout=out, stderr=out)
+
+
+def said(host: int) -> str:
+    return (folder / f"said-{host}").read_text()
+
+
+def kestrel(host: int, words: str, code: int = 0) -> str:
+    assert begin(host, words).wait() == code, f"{words} on host {host}: {said(host)}"
+    return said(host)
+
+
+def repeat(host: int, words: str, wanted: str = "") -> None:
+    end = time.monotonic() + 120
+    while begin(host, words).wait() or not re.search(wanted, said(host)):
+        assert time.monotonic() < end, f"{words} on host {host}: {said(host)}"
+
+
+def kill_when(host: int, words: str, step: Callable[[], bool]) -> None:
+    """The command may end before it can be killed, but not before the step."""
+    command = begin(host, words)
+    while command.poll() is None and not step():
+        time.sleep(0.002)
+    command.kill()
+    command.wait()
+    assert step(), f"{words} on host {host}: {said(host)}"
+
+
+def awaited(host: int, words: str, advice: str) -> list[str]:
+    """The nodes for which the command stops."""
+    found = re.search(f"this waits for (.*), on other hosts. {advice}", kestrel(host, words, 1))
+    assert found, said(host)
+    return found[1].split(", ")
+
+
+def each(verb: str, nodes: Iterable[str]) -> None:
+    for node in nodes:
+        kestrel(host_of[node], f"{verb} {node}")
+
+
+def pid(node: str) -> int:
+    with contextlib.suppress(OSError, IndexError):
+        number = int((home(host_of[node]) / "run" / f"{node}.pid").read_text().split()[0])
+        return number if str(folder) in pathlib.Path(f"/proc/{number}/cmdline").read_text() else 0
+    return 0
+
+
+def data(node: str) -> pathlib.Path:
+    return home(host_of[node]) / "data" / node
+
+
+def nodes_at(site: range, prefix: str = "") -> list[str]:
+    return [node for node, host in host_of.items() if host in site and node.startswith(prefix) and not node.startswith("keeper")]
+
+
+def copy_file(source: int) -> None:
+    for host in {DESK, *PRIMARY, *WEST} - {source}:
+        shutil.copy(home(source) / "cluster.toml", home(host) / "next.toml")
+        (home(host) / "next.toml").rename(home(host) / "cluster.toml")
+
+
+def file_has(host: int, text: str) -> bool:
+    return text in (home(host) / "cluster.toml").read_text()
+
+
+def ip(host: int, *lines: str) -> None:
+    subprocess.run([*inside(host), "ip", "-batch", "-"], input="\n".join(lines), text=True, check=True)
+
+
+def install() -> None:
+    ip(DESK, "link set lo up", "link add switch type bridge", "addr add 10.9.0.100/24 dev switch", "link set switch up")
+    for host in *PRIMARY, *WEST:
+        holder = holders[host] = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert holder.stdout and holder.stdout.readline()
+        ip(DESK, f"link add h{host} type veth peer name eth0 netns {holder.pid}", f"link set h{host} master switch up")
+        ip(host, "link set lo up", f"addr add 10.9.0.{host}/24 dev eth0", "link set eth0 up")
+    first, second = (",".join(f"10.9.0.{host}" for host in site) for site in (PRIMARY, WEST))
+    kestrel(DESK, f"create --hosts {first} --replicas {PER_SITE} --port 7000 --gateways 1 --feeds 0 --instruments 4 --accounts 20")
+    kestrel(DESK, f"add-site west --hosts {second}")
+    file = home(DESK) / "cluster.toml"
+    # The hosts share one machine.
+    text = re.sub(r"election_timeout_ms = \d+", "election_timeout_ms = 1000", file.read_text())
+    file.write_text(re.sub(r'address = ".*"', lambda line: f'{line[0]}\nwitness_dir = "{witnesses}"', text))
+    host_of.update((node, int(host)) for node, host in re.findall(r'(?s)\nname = "(.*?)".*?address = "10.9.0.(\d+):', text))
+    for host in *PRIMARY, *WEST:
+        kestrel(DESK, f"bundle {' '.join(node for node in host_of if host_of[node] == host)} --to {home(host)}")
+    for host in PRIMARY:
+        kestrel(host, "format")
+    each("start", ["keeper-west"])
+    for host, starting in [(host, begin(host, "up")) for host in PRIMARY]:
+        assert starting.wait() == 0, said(host)
+    kestrel(DESK, "deposit --account 20 --asset 0 --amount 100 --id in")
+
+
+def trade() -> None:
+    tape = folder / "tape.csv"
+    rows = (f"{row * 2000},{row % 10 + 1},{row // 10 + 1},new,1,{('buy', 'sell')[row % 2]},gtc,7,1," for row in range(200))
+    tape.write_text("at_us,account,request,action,instrument,side,tif,price,quantity,target\n" + "\n".join(rows) + "\n")
+    kestrel(DESK, f"load --tape {tape} --quote 1000 --base 1000")
+
+
+def await_standby() -> None:
+    repeat(DESK, "status", r"(?m) \d{1,3} ms behind, and could be promoted$")
+
+
+def switch_over() -> None:
+    host, move = WEST[0], "switchover --to west"
+    await_standby()
+    each("stop", awaited(host, move, "Stop them"))
+    kill_when(host, move, lambda: file_has(host, "switchover to west"))
+    kill_when(host, move, lambda: pid("oms-1-west-a") > 0)
+    newcomers = awaited(host, move, "Copy the cluster's file")
+    copy_file(host)
+    each("start", newcomers + nodes_at(PRIMARY, "ledger"))
+    for line in "-west-b is ready", "leads ":
+        kill_when(host, move, lambda: line in said(host))
+    each("stop", awaited(host, move, "Stop them"))
+    trade()
+    kill_when(host, move, lambda: "-west-c is ready" in said(host))
+    kill_when(host, move, lambda: pid("keeper-west") == 0)
+    kill_when(host, move, lambda: pid("ledger-west-1") > 0)
+    each("start", awaited(host, move, "Copy the cluster's file"))
+    each("stop", awaited(host, move, "Stop them"))
+    each("start", ["keeper-primary"])
+    kill_when(host, move, lambda: "ledger-west-1 is ready" in said(host))
+    print(kestrel(host, move))
+
+
+def promote() -> None:
+    host, move = PRIMARY[0], "promote primary --accept-data-loss --old-site-is-stopped"
+    cut = data("keeper-primary") / "promotion-2"
+    kill_when(host, move, cut.exists)
+    kill_when(host, move, lambda: file_has(host, "promotion to primary"))
+    kill_when(host, move, (data("oms-1-a") / "before-generation-5").exists)
+    awaited(host, move, "Copy the cluster's file and")
+    copy_file(host)
+    for other, member in zip(PRIMARY[1:], "bc"):
+        copy = shutil.copytree(cut, home(other) / "cut")
+        restore = f"restore --from {copy} --plan {copy}/plan"
+        kill_when(other, restore, (data(f"oms-1-{member}") / "before-generation-5").exists)
+        kestrel(other, restore)
+    each("start", nodes_at(PRIMARY))
+    kill_when(host, move, lambda: "IDs go on from" in said(host))
+    print(kestrel(host, move))
+
+
+def moves() -> None:
+    trade()
+    switch_over()
+    trade()
+    print(kestrel(DESK, "verify"))
+    await_standby()
+    repeat(DESK, "withdraw --account 20 --asset 0 --amount 30 --id out")
+    before = [kestrel(DESK, words) for words in ("balances", "requests --account 1")]
+    for node in nodes_at(WEST):
+        os.kill(pid(node), signal.SIGKILL)
+    while any(map(pid, nodes_at(WEST))):
+        time.sleep(0.01)
+    promote()
+    assert [kestrel(DESK, words) for words in ("balances", "requests --account 1")] == before
+    print(kestrel(DESK, "verify"), f"{len(before[1].splitlines()) - 1} requests", sep="\n")
+
+
+def restore() -> None:
+    host = PRIMARY[0]
+    kestrel(host, f"backup --hold-ms 1000 --to {folder}/backup")
+    repeat(host, "revoke trade 1 --serial 1")
+    repeat(host, "withdraw --account 20 --asset 0 --amount 30 --id payout")
+    each("stop", ["keeper-west"])
+    kestrel(host, "down")
+    shutil.rmtree(home(host) / "data")
+    words = f"restore --from {folder}/backup --bus-lost --accept-data-loss --generation 3"
+    print(kestrel(host, words, 1))
+    each("start", ["keeper-west"])
+    repeat(host, words)
+    print(said(host))
+    kestrel(host, "up")
+    kestrel(host, f"repair-bus --consumers-from {folder}/backup")
+    # There it is about noon, so the day has not ended meanwhile.
+    print(kestrel(host, f"statement --account 20 --zone={12 - time.gmtime().tm_hour:+03}:00"), kestrel(host, "verify"))
+
+
+try:
+    install()
+    {"moves": moves, "restore": restore}[scene]()
+finally:
+    for number in set(host_of.values()):
+        begin(number, "down").wait()

@@ -1,0 +1,111 @@
+package io.kestrel.operations.recovery;
+
+import io.kestrel.operations.Await;
+import io.kestrel.operations.process.Ports;
+import io.kestrel.ledger.LedgerClient;
+import io.kestrel.client.KestrelException;
+import io.kestrel.ledger.database.Ledgers;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.standby.FarRows;
+import io.kestrel.operations.standby.Keeper;
+import io.kestrel.config.Sites;
+import io.kestrel.operations.Cluster;
+import io.kestrel.ledger.record.Copies;
+import io.kestrel.ledger.record.RecordSource;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import io.kestrel.protocol.Block;
+import java.util.List;
+import java.io.IOException;
+
+/** The ledger that the standby site's keeper fills. It needs no bus for that, so it may have confirmed changes that nothing else has. */
+final class StandbyLedger implements LaterMessages, AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private final RecordSource rows;
+    private final Runnable closer;
+    private final Map<String, Long> lastIds = new HashMap<>();
+
+    private StandbyLedger(RecordSource rows, Runnable closer) {
+        this.rows = rows;
+        this.closer = closer;
+    }
+
+    /** It is empty if there is none, or if it is not {@code wanted}. Otherwise this throws unless it can be read. */
+    static StandbyLedger open(Cluster cluster, boolean wanted) throws IOException {
+        Sites sites = cluster.config().sites();
+        if (!wanted || !sites.hasStandby() || new SiteFolders(cluster).isOutdated(Keeper.ledgerAmong(sites.waiting()))) {
+            return new StandbyLedger(new Copies(List.of()), () -> {});
+        }
+        NodeConfig keeper = sites.keeperAt(sites.standby());
+        try {
+            StandbyLedger ledger = reach(cluster, keeper);
+            for (String stream : Ledgers.streams(cluster.config())) {
+                ledger.awaitEnd(cluster, keeper, stream);
+            }
+            return ledger;
+        } catch (KestrelException e) {
+            throw new KestrelException(
+                    "the ledger of the standby site must be read, since it may have confirmed changes that nothing else has: "
+                            + e.getMessage() + "\nSee that " + keeper.name()
+                            + " runs, and run this again. If that site is lost too, add --without-standby.",
+                    e);
+        }
+    }
+
+    RecordSource rows() {
+        return rows;
+    }
+
+    /** Zero for a stream that ledgers do not post. */
+    long lastId(String stream) {
+        return lastIds.getOrDefault(stream, 0L);
+    }
+
+    LostChanges changesAfter(String stream, long afterId) throws IOException {
+        return new LostChanges(this, stream, afterId, lastId(stream));
+    }
+
+    @Override
+    public List<String> read(String stream, long afterId, long lastId, Consumer<Block> visitor) {
+        var progress = new Remains.Progress(afterId, visitor);
+        rows.forEach(stream, afterId, Math.min(lastId, lastId(stream)), progress);
+        progress.passOver(lastId);
+        return progress.passed;
+    }
+
+    @Override
+    public void close() {
+        closer.run();
+    }
+
+    private static StandbyLedger reach(Cluster cluster, NodeConfig keeper) throws IOException {
+        if (!cluster.isLocal(keeper) || runs(cluster, keeper)) {
+            return new StandbyLedger(new LedgerClient(cluster.node(keeper.name())), () -> {});
+        }
+        FarRows stored = FarRows.ofStoppedKeeper(cluster.config());
+        return new StandbyLedger(stored, stored::close);
+    }
+
+    private static boolean runs(Cluster cluster, NodeConfig keeper) throws IOException {
+        return cluster.process(keeper.name()).isRunning() || Ports.isListening(keeper);
+    }
+
+    /** A keeper that is starting, or is behind its logs, gets time. */
+    private void awaitEnd(Cluster cluster, NodeConfig keeper, String stream) throws IOException {
+        Optional<Long> lastId = Await.value(PATIENCE, () -> {
+            try {
+                return Optional.of(rows.lastId(stream));
+            } catch (KestrelException e) {
+                if (!runs(cluster, keeper)) {
+                    throw e;
+                }
+                return Optional.empty();
+            }
+        });
+        lastIds.put(stream, lastId.orElseGet(() -> rows.lastId(stream)));
+    }
+}
