@@ -4,8 +4,7 @@ Found by a model that tested the operator's tools. The serving site's disks were
 
 **Cause.** A restore read only the serving site's ledgers.
 
-**Fix.** On the keeper's host it also reads that ledger, and takes its changes, revocations and claims.
+**Fix.** It also reads that ledger, names its changes and trades, saves them for `--save-missing`, and keeps its revocations and claims. The first fix worked only on the keeper's host.
+[desk-3](bug-desk-3-day-changed-at-a-switchover.md) says how other hosts read it, and at what cost.
 
-**What is left.** A restore that is planned on another host cannot read it, as with any stopped ledger there. It then says that revocations may be unnamed. The keeper would have to serve its rows.
-
-**Test.** `UnpostedEntriesTest.aRestoreKeepsARevocation*`.
+**Tests.** `UnpostedEntriesTest.aRestoreKeepsARevocation*`, `ContainersTest.aRestoreOnAnotherHost*`.

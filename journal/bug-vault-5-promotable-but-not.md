@@ -1,7 +1,16 @@
-# vault-5: after a forced admission, `status` says "could be promoted", but `promote` fails
+# vault-5: after a forced admission, `status` said "could be promoted", but `promote` failed
 
-**Open.** Found by a model that tested the fixes to sites and recovery. No fix was tried, and it has no test, for lack of time.
+Found by a model that tested the fixes to sites and recovery. A survivor of order management that lacked a halt was admitted. `promote` later wrote the promotion into the file, and failed with `Recorder$OtherStream`.
 
-**To stage it.** With a standby, admit a survivor of order management that lacks a halt. `status` then says "could be promoted; its ledger cannot be filled". `promote` writes the promotion into the file, and fails with `Recorder$OtherStream`.
+**Cause.** A forced admission uses the requests' IDs again. A running ledger finds where the two logs part, but the keeper could not, so almost any admission stopped its ledger.
+`FarRecord.flaw` compared only IDs, so the new copy could be marked as promotable first.
 
-**Cause, from reading.** `FarRecord.flaw` compares only IDs, so the keeper marks its new copy as promotable, and the later failure does not take that back. Its record of requests is still in the lost life.
+**Fix.** The keeper and the promotion compare checksums, and post only where the ledger ends on the copy's own stream. A record of requests that ends in an earlier life goes on with the serving ledgers' parts.
+Giving the keeper the ledgers' `SurvivorsLog` was the other option, but that reads state which another thread applies.
+
+If the standby's ledger has unpublished changes that the admission gave up, the survivor uses their IDs for others. That ledger must still be emptied, as the manual says, and the new copy is not promotable until then.
+The keeper does not do that itself, since the ledger may be a last copy ([desk-3](bug-desk-3-day-changed-at-a-switchover.md)).
+
+**Cost.** After a forced admission, the keeper needs a serving ledger before it confirms withdrawals again.
+
+**Test.** `ForcedWithAStandbyTest`.

@@ -4,8 +4,9 @@ Found by a model that tested the fixes to sites and recovery. A revocation and a
 
 **Cause.** The fix of desk-14 had only a restore read the standby's ledger.
 
-**Fix.** Both commands use `LostChanges.atStandby`.
+**Fix.** Both commands use `StandbyLedger`. The first fix read that ledger only on the keeper's host, and only past the survivor's last ID. Now the keeper serves its rows ([desk-3](bug-desk-3-day-changed-at-a-switchover.md)).
+They are read from where their checksums part from the survivor's, whose log may end in other changes that were never committed.
 
-**What is left.** As with a restore, only the keeper's host can read that ledger. It is read only past the survivor's last ID, so a change whose ID the survivor holds for an uncommitted one is missed. The command says that unpublished changes cannot be known.
+**Cost.** Order management's admission refuses while that ledger cannot be read, unless `--without-standby` gives it up.
 
-**Test.** `UnpublishedChangesTest.aForcedAdmission*`.
+**Tests.** `UnpublishedChangesTest.aForcedAdmission*`, `ContainersTest.aRestoreOnAnotherHost*`.
