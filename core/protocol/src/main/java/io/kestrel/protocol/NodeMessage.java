@@ -284,12 +284,12 @@ public sealed interface NodeMessage {
     @Tag(53)
     record ForceAdmission(long call) implements Control {}
 
-    /** Precedes a forced admission that gives up published changes, or directives: if this node leads, they keep their IDs. */
+    /** Precedes a forced admission that gives up published changes, or directives: if this node leads, they keep their IDs, and broker keys their claims. */
     @Tag(99)
     record GoOnFrom(
             long call,
             List<NodeStatus.Input> published,
-            @Since(6) List<LostExchange> exchanges) implements Upkeep {}
+            @Since(6) List<LostExchange> exchanges, @Since(6) List<Identity> claims) implements Upkeep {}
 
     /** Precedes a forced admission: if this node leads, it revokes whichever of these its log has lost, before any input. */
     @Tag(118)

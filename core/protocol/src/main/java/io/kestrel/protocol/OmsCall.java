@@ -189,6 +189,10 @@ public sealed interface OmsCall {
         public static final int RULES = 5;
     }
 
+    /** Answered with {@link OmsReply.Claims}. */
+    @Tag(210)
+    record GetClaims() implements Query {}
+
     /** Answered with {@link OmsReply.Consumers}. */
     @Tag(81)
     record GetConsumers(int busGroup) implements Query {}

@@ -149,6 +149,10 @@ public sealed interface OmsReply {
     @Tag(160)
     record SettingsPage(List<Settings> settings, boolean more, boolean wantsLastPrices) implements OmsReply {}
 
+    /** The broker keys whose accounts are closed to trade keys. */
+    @Tag(210)
+    record Claims(List<Identity> keys) implements OmsReply {}
+
     /** The account's last numbers as of a place in the reports stream, unless the outcome refuses the key. Its answers say nothing of their orders if {@code undescribed}. */
     @Tag(141)
     record Watch(

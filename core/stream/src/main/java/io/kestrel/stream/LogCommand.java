@@ -75,11 +75,12 @@ public sealed interface LogCommand {
      * Every leader says which era it is in. A forced admission starts a new one.
      *
      * @param published tails that receivers hold and lost entries had written; output that is behind goes on from them
+     * @param claims see {@link Machine#keepClaims}
      */
     @Tag(29)
-    record StartEra(long era, @Since(2) List<NodeStatus.Input> published) implements LogCommand {
+    record StartEra(long era, @Since(2) List<NodeStatus.Input> published, @Since(6) List<Identity> claims) implements LogCommand {
         public StartEra(long era) {
-            this(era, List.of());
+            this(era, List.of(), List.of());
         }
     }
 

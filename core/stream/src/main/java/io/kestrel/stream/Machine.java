@@ -1,5 +1,6 @@
 package io.kestrel.stream;
 
+import java.util.List;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
@@ -144,6 +145,9 @@ public interface Machine {
      * @param lostReceipts whether its receipts stream has passed over any
      */
     default void goOnAfter(LostExchange lost, long unsent, boolean lostReceipts) {}
+
+    /** Just before {@link #startEra}: lost entries had given these broker keys their accounts. */
+    default void keepClaims(List<Identity> brokerKeys) {}
 
     /** If the era is new, entries before this one may have been lost to a forced admission. */
     default void startEra(long era, long timeMs) {}

@@ -525,6 +525,13 @@ public final class OmsMachine implements Machine {
     }
 
     @Override
+    public void keepClaims(List<Identity> brokerKeys) {
+        if (state.venue.hasRules6()) {
+            brokerKeys.forEach(sessions.brokers::keepClaim);
+        }
+    }
+
+    @Override
     public void startEra(long era, long timeMs) {
         boolean forced = era > state.venue.get(VenueTable.ERA);
         if (forced) {
@@ -546,6 +553,7 @@ public final class OmsMachine implements Machine {
                 matching.settings.onRecovery();
                 opening.start(restored ? Change.Cause.RESTORE : Change.Cause.FORCED_ADMISSION, timeMs);
             }
+sessions.brokers.publishKeptClaims(timeMs);
         }
     }
 

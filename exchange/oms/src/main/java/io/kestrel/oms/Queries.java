@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.admin.Treasury;
 import io.kestrel.oms.funds.Receipts;
 import io.kestrel.oms.memory.RecordList;
@@ -145,7 +146,8 @@ final class Queries {
                     Math.max(get.afterNumber(), 0) < state.auditTrail.size() - TEXT_PAGE_ITEMS);
         } else if (query instanceof OmsCall.GetRequestRecord) {
             return record.describe();
-        } else if (query instanceof OmsCall.GetVenue) {
+        } else if (query instanceof OmsCall.GetClaims) { return new OmsReply.Claims(brokers.claimants());
+} else if (query instanceof OmsCall.GetVenue) {
             return venue();
         }
         throw new NoOtherCase(query);

@@ -111,7 +111,8 @@ class SitesTest {
             assertThat(local.ok("balances --account 20").get(1)).startsWith("20,0,40,0");
             assertWholeRecord(local);
 
-            local.run("start oms-1-a").failedWith(2, "which is the standby");
+            assertTheLastSettledFillIsRecorded(local);
+local.run("start oms-1-a").failedWith(2, "which is the standby");
             Path stale = Files.writeString(local.dir().resolve("old.toml"), oldFile);
             Run.kestrel(List.of("node", "--config", stale.toString(), "oms-1-a"))
                     .failedWith(1, "knows of a promotion");
@@ -205,6 +206,17 @@ class SitesTest {
                 .anyMatch(line -> line.contains("its entries add up"))
                 .noneMatch(line -> line.matches(".*(undid posted entries in [1-9]|LOST).*"));
         assertThat(local.ok("requests --account 1")).hasSizeGreaterThan(100);
+    }
+
+    private static void assertTheLastSettledFillIsRecorded(TestCluster local) throws IOException {
+        NodeConfig ledger = local.process("ledger-standby-1").node();
+        String last = " FROM trades WHERE oms_group = 1 ORDER BY id DESC LIMIT 1";
+        assertThat(Generations.of(KeeperFaultsTest.number(ledger, "SELECT id" + last))).isEqualTo(2);
+        String result = "," + KeeperFaultsTest.number(ledger, "SELECT matching_group" + last) + "," + KeeperFaultsTest.number(ledger, "SELECT result_id" + last) + ",";
+        for (String side : List.of("buyer", "seller")) {
+            assertThat(local.ok("requests --results --account " + KeeperFaultsTest.number(ledger, "SELECT " + side + last)))
+                    .anyMatch(row -> row.contains(",fill,") && row.contains(result));
+        }
     }
 
     /** As if each group's feed had stopped at a moment of its own. */

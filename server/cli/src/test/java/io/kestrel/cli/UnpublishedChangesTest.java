@@ -20,6 +20,20 @@ class UnpublishedChangesTest {
     @TempDir
     private Path dir;
 
+    @Test
+    void aRestoreNamesThoseOfAGroupThatItsBackupLacks() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok("add-group oms");
+            local.ok("add-accounts --from 21 --to 22 --oms-group 2");
+            local.ok("stop bus-1-a");
+            local.ok("deposit --account 21 --asset 0 --amount 1000 --id late");
+            local.ok("down");
+
+            local.run("restore --bus-lost --from " + dir.resolve("backup")).failedWith(1, "transfer late");
+        }
+    }
+
     @ParameterizedTest
 @ValueSource(booleans = {false, true})
 void aForcedAdmissionNamesThoseInTheStandbysLedgerAndKeepsTheirRevocations(boolean survivorHasOthers) throws IOException {

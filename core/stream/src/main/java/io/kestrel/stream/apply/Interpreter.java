@@ -94,7 +94,8 @@ final class Interpreter {
             }
         } else if (command instanceof LogCommand.StartEra start) {
             start.published().forEach(this::goOnFrom);
-            machine.startEra(start.era(), timeMs);
+            machine.keepClaims(start.claims());
+machine.startEra(start.era(), timeMs);
         } else if (command instanceof LogCommand.GoOnAfter gap) {
             stream = gap.lost().span().receipts();
             goOnAfter(gap.lost());

@@ -15,7 +15,7 @@ public final class BrokerClaim {
 
     private BrokerClaim() {}
 
-    static String actionOf(Identity key) {
+    public static String actionOf(Identity key) {
         return "claim accounts " + key.subject() + " for broker key " + key.serial();
     }
 

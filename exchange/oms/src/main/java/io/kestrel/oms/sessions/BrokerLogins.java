@@ -1,5 +1,6 @@
 package io.kestrel.oms.sessions;
 
+import java.util.List;
 import io.kestrel.oms.memory.ShortTable;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.runs.Incoming;
@@ -37,6 +38,9 @@ public final class BrokerLogins {
 
     /** A session's login. For a claim, the latest login that left accounts of a fenced session without one. */
     private static final int REPORT_ID = 3;
+
+    /** In place of that, under the sixth rules: a recovery has kept the claim, and it has yet to be published. */
+    private static final long KEPT = -1;
 
     private static final int CLAIM_WORDS = 4;
     private static final int FIRST = 4;
@@ -180,7 +184,7 @@ public final class BrokerLogins {
         }
     }
 
-    /** Takes back a claim that a restore would forget, whatever the limit. Nothing may be reported yet: see {@link #afterRestore}. */
+    /** Takes back a claim that a recovery would forget, whatever the limit. Nothing may be reported yet: see {@link #publishKeptClaims}. */
     public void keepClaim(Identity key) {
         if (state.venue.hasRules5()
                 && !revocations.contains(key)
@@ -188,8 +192,7 @@ public final class BrokerLogins {
             AccountRange range = AccountRange.ofSubject(key.subject()).orElseThrow();
             insert(claims, claims.size(), range.first(), range.last(), key.serial());
             if (state.venue.hasRules6()) {
-                // For the next restore, which may find it nowhere else.
-                state.auditTrail.add(traders.leases().logTimeMs(), key, BrokerClaim.actionOf(key), "");
+                claims.set(claims.size() - 1, REPORT_ID, KEPT);
             }
         }
     }
@@ -201,6 +204,20 @@ public final class BrokerLogins {
                     .filter(claim -> !revocations.contains(keyOf(claims, claim)))
                     .forEach(this::oustTraders);
         }
+    }
+
+    /** Shuts their traders out, and tells the ledgers, where the next recovery may have to look. */
+    public void publishKeptClaims(long timeMs) {
+        claims.rows().filter(claim -> claims.get(claim, REPORT_ID) == KEPT).forEach(claim -> {
+            claims.set(claim, REPORT_ID, 0);
+            oustTraders(claim);
+            publish(keyOf(claims, claim), timeMs);
+        });
+    }
+
+    /** The keys whose claims are in force. */
+    public List<Identity> claimants() {
+        return claims.rows().mapToObj(claim -> keyOf(claims, claim)).filter(key -> !revocations.contains(key)).toList();
     }
 
     private Outcome judge(Submission login, int row) {
@@ -242,11 +259,7 @@ public final class BrokerLogins {
     }
 
     /** Earlier rules published no claim, and the backup that was taken for the upgrade may lack some. */
-    public void startRules6(long timeMs) {
-        claims.rows()
-                .mapToObj(claim -> keyOf(claims, claim))
-                .filter(key -> !revocations.contains(key))
-                .forEach(key -> publish(key, timeMs));
+    public void startRules6(long timeMs) { claimants().forEach(key -> publish(key, timeMs));
     }
 
     /** A claim takes rights away, so a recovery must see it as it sees a revocation. */

@@ -196,9 +196,20 @@ class BrokerLoginsTest {
         assertThat(oms.reports()).map(report -> report.kind).containsExactly(Report.Kind.LOGGED_IN);
     }
 
-    @Test
-    void aClaimThatARestoreKeepsIsInTheHistoryForTheNext() throws IOException {
-        oms.restoreWithLoss(new LossyRestore(List.of(), List.of(BROKER)));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClaimThatARecoveryKeepsIsPublishedOnceForTheNext(boolean forced) throws IOException {
+        if (!forced) {
+            oms.restoreWithLoss(new LossyRestore(List.of(), List.of(BROKER)));
+        }
+        for (int leader = 0; leader < 2; leader++) {
+            oms.machine.keepClaims(forced ? List.of(BROKER) : List.of());
+            oms.machine.startEra(forced ? 1_800_000_000 : 0, oms.timeMs);
+        }
+
+        assertThat(TestStream.decode(oms.stream("changes-1").all(), Change.CODEC::read))
+                .filteredOn(change -> change.event() instanceof Change.Operated done && done.action().equals(BrokerClaim.actionOf(BROKER)))
+                .hasSize(1);
 
         assertThat(oms.query(new OmsCall.GetAuditTrail(0), OmsReply.AuditTrail.class)
                         .entries())

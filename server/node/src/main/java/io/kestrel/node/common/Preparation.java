@@ -37,14 +37,14 @@ public final class Preparation {
             List<NodeStatus.Input> published,
             List<Identity> publishedBy,
             List<LogCommand.Revoke> revocations,
-            @Since(6) List<LostExchange> exchanges) {}
+            @Since(6) List<LostExchange> exchanges, @Since(6) List<Identity> claims) {}
 
     private static final Envelope<Stored> ENVELOPE = new Envelope<>(Stored.class);
 
     private final Platform platform;
     private final Disk disk;
     private final Handovers handovers;
-    private Stored stored = new Stored(INCOMPLETE, List.of(), List.of(), List.of(), List.of());
+    private Stored stored = new Stored(INCOMPLETE, List.of(), List.of(), List.of(), List.of(), List.of());
     private @Nullable Worker worker;
 
     /** A damaged or unreadable file counts as none, so the node is then not the first to lead. */
@@ -67,7 +67,7 @@ public final class Preparation {
 
     /** A node without a leader takes the parts from a key whose revocation it has missed. {@code revoked} may be costly. */
     void dropWhatIsFrom(Supplier<Set<Identity>> revoked) {
-        if (stored.published.isEmpty() && stored.revocations.isEmpty() && stored.exchanges.isEmpty()) {
+        if (stored.published.isEmpty() && stored.revocations.isEmpty() && stored.exchanges.isEmpty() && stored.claims.isEmpty()) {
             return;
         }
         Set<Identity> keys = revoked.get();
@@ -79,7 +79,7 @@ public final class Preparation {
                 stored.revocations.stream()
                         .filter(revoke -> !keys.contains(revoke.by()))
                         .toList(),
-                untrusted ? List.of() : stored.exchanges);
+                untrusted ? List.of() : stored.exchanges, untrusted ? List.of() : stored.claims);
     }
 
     /** The tails from which the group's output goes on, if it is behind them. */
@@ -91,13 +91,15 @@ public final class Preparation {
         return stored.exchanges;
     }
 
-    List<LogCommand.Revoke> revocations() {
+    List<Identity> claims() { return stored.claims; }
+
+List<LogCommand.Revoke> revocations() {
         return stored.revocations;
     }
 
     /** The first part, which only order management may need. */
     public void goOnFrom(Identity by, NodeMessage.GoOnFrom given, Runnable durable) {
-        store(new Stored(stored.term, given.published(), List.of(by), stored.revocations, given.exchanges()), durable);
+        store(new Stored(stored.term, given.published(), List.of(by), stored.revocations, given.exchanges(), given.claims()), durable);
     }
 
     /** The last part. An earlier admission may have seen keys that this one has not. */
@@ -107,7 +109,7 @@ public final class Preparation {
                         keys.stream().map(key -> new LogCommand.Revoke(by, key)), stored.revocations.stream())
                 .filter(revoke -> Identity.isSubject(revoke.key().subject()) && seen.add(revoke.key()))
                 .toList();
-        store(new Stored(term, stored.published, stored.publishedBy, all, stored.exchanges), () -> {
+        store(new Stored(term, stored.published, stored.publishedBy, all, stored.exchanges, stored.claims), () -> {
             handovers.setPreparedIn(term);
             durable.run();
         });

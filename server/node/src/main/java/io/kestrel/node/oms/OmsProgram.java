@@ -1,5 +1,6 @@
 package io.kestrel.node.oms;
 
+import io.kestrel.protocol.AccountRange;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.LedgerQuorum;
 import io.kestrel.config.NodeConfig;
@@ -104,7 +105,8 @@ public final class OmsProgram implements Program {
             node.feeds().onSubscribe(session, subscribe);
         } else if (message instanceof NodeMessage.GoOnFrom given
                 && given.published().stream().allMatch(tail -> tail.name().equals(Streams.changes(number)))
-                && given.exchanges().stream()
+                && given.claims().stream().allMatch(key -> key.scope() == Scope.BROKER && AccountRange.ofSubject(key.subject()).isPresent())
+&& given.exchanges().stream()
                         .allMatch(lost -> lost.span()
                                 .isPossibleFor(number, routes.config().groups("matching")))) {
             Runnable done = () -> session.send(new NodeMessage.Reply(given.call(), Upkeep.NOTHING));

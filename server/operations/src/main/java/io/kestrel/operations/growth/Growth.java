@@ -1,5 +1,6 @@
 package io.kestrel.operations.growth;
 
+import io.kestrel.platform.Identity;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -116,6 +117,18 @@ public final class Growth {
         write(cluster, atServingSite(cluster.config(), nodes), withoutThem);
     }
 
+    /** Its file may have been deleted, so the venue is asked too, unless it is stopped or the node's site is new. */
+    private static int lastSerial(Cluster cluster, NodeConfig node, boolean serves) throws IOException {
+        int filed = cluster.secrets().ownKeys().keyOf(node).map(key -> key.identity().serial()).orElse(0);
+        if (!serves || cluster.status().leader("oms-1").isEmpty()) {
+            return filed;
+        }
+        return cluster.venue().groups().get(0).revocations().stream()
+                .filter(key -> key.scope() == OwnKeys.scopeOf(node) && key.subject().equals(node.name()))
+                .mapToInt(Identity::serial)
+                .reduce(filed, Math::max);
+    }
+
     private static Map<NodeConfig, String> atServingSite(ClusterConfig config, List<NodeConfig> nodes) {
         Map<NodeConfig, String> sites = new LinkedHashMap<>();
         nodes.forEach(node -> sites.put(node, config.sites().serving()));
@@ -147,9 +160,7 @@ public final class Growth {
         for (NodeConfig node : nodes) {
             if (!node.needsSecret() && cluster.secrets().hasSecret() && (node.isService() || own.areInUse())) {
                 // A removed node may have had this name, and its key is revoked or still on its host.
-                own.issue(
-                        node,
-                        own.keyOf(node).map(key -> key.identity().serial()).orElse(0) + 1);
+                own.issue(node, 1 + lastSerial(cluster, node, config.sites().serving().equals(sites.get(node))));
             }
         }
         if (config.usesTls()) {

@@ -1,5 +1,6 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.protocol.OmsCall;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.OmsClient;
@@ -31,7 +32,7 @@ import java.util.TreeMap;
 final class LastWord {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    /** Where a group's streams end, which keys it refuses, which brokers' claims its history has, and which of its answers since the backup are in none of them. */
+    /** Where a group's streams end, which keys it refuses, which brokers have claims, and which of its answers since the backup are in none of them. */
     record Heard(Positions positions, List<Identity> revoked, List<Identity> claims, LostRefusals.Found refusals) {}
 
     private final Cluster cluster;
@@ -116,7 +117,7 @@ final class LastWord {
                 return Optional.of(new Heard(
                         Positions.of(node.status(PATIENCE)),
                         revoked,
-                        inFull ? claims(oms) : List.of(),
+                        inFull ? oms.query(new OmsCall.GetClaims(), OmsReply.Claims.class).keys() : List.of(),
                         inFull ? refusals(group, oms, node) : LostRefusals.Found.NOTHING));
             }
         } catch (KestrelException ignored) {
@@ -125,22 +126,14 @@ final class LastWord {
         return Optional.empty();
     }
 
-    /** The stream has them too, but it may have reached no ledger before the bus was lost. */
-    private static List<Identity> claims(OmsClient oms) {
-        return LostRefusals.entriesAfter(0, query -> oms.query(query, OmsReply.AuditTrail.class)).stream()
-                .flatMap(entry -> BrokerClaim.keyIn(entry.action()).stream())
-                .toList();
-    }
+    
 
     /** A failure here must not cost the revocations that were heard. */
     private LostRefusals.Found refusals(String group, OmsClient oms, NodeClient leader) throws IOException {
-        if (!backup.manifest().groups().contains(group)) {
-            return LostRefusals.Found.NOTHING;
-        }
+        
         try {
             var lost = new LostRefusals(backup, group);
-            return cluster.config().generation() == backup.manifest().generation()
-                    ? lost.find(oms, leader)
+            return cluster.config().generation() == backup.manifest().generation() && backup.manifest().groups().contains(group) ? lost.find(oms, leader)
                     : lost.findSinceARestore(oms);
         } catch (KestrelException e) {
             return new LostRefusals.Found(

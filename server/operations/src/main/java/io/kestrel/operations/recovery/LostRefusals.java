@@ -1,5 +1,7 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.oms.sessions.BrokerClaim;
+import io.kestrel.platform.Identity;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.OmsClient;
 import io.kestrel.client.RangeUnavailableException;
@@ -31,23 +33,31 @@ record LostRefusals(Backup backup, String group) {
         static final Found NOTHING = new Found(List.of(), List.of());
     }
 
-    /** The group must be in the backup's generation, and at the end of its log. */
+    private record Saved(List<OmsReply.AuditEntry> history, List<Identity> claims) {}
+
+/** The group must be in the backup's generation, and at the end of its log. */
     Found find(OmsClient oms, NodeClient leader) throws IOException {
         List<String> lines = new ArrayList<>();
-        long savedNumber = lastNumber(savedHistory());
+        Saved saved = saved();
+long savedNumber = lastNumber(saved.history);
         List<OmsReply.AuditEntry> later =
                 entriesAfter(savedNumber, query -> oms.query(query, OmsReply.AuditTrail.class));
         if (!later.isEmpty()) {
             lines.add(group + ": entries " + (savedNumber + 1) + " to " + lastNumber(later) + " of its history");
         }
-        addRequests(leader, lines);
+        // Before the sixth rules, a claim is in no history.
+oms.query(new OmsCall.GetClaims(), OmsReply.Claims.class).keys().stream()
+ .filter(key -> !saved.claims.contains(key)).map(BrokerClaim::actionOf)
+ .filter(action -> later.stream().noneMatch(entry -> entry.action().equals(action)))
+ .forEach(action -> lines.add(group + ": " + action));
+addRequests(leader, lines);
         return new Found(lines, later);
     }
 
-    /** For a group in another generation, whose entries may have the numbers of others in the backup. */
+    /** For a group that the backup lacks, or one in another generation, whose entries may have the numbers of others in the backup. */
     Found findSinceARestore(OmsClient oms) throws IOException {
         List<OmsReply.AuditEntry> history = entriesAfter(0, query -> oms.query(query, OmsReply.AuditTrail.class));
-        Set<OmsReply.AuditEntry> inBackup = Set.copyOf(savedHistory());
+        Set<OmsReply.AuditEntry> inBackup = Set.copyOf(saved().history);
         long lastShared = lastNumber(history.stream().filter(inBackup::contains).toList());
         history.removeIf(entry -> entry.number() <= lastShared);
         return new Found(List.of(), history);
@@ -79,7 +89,8 @@ record LostRefusals(Backup backup, String group) {
     }
 
     /** Only the state itself has this, so it is loaded, which takes as much memory as one of the group's nodes. */
-    private List<OmsReply.AuditEntry> savedHistory() throws IOException {
+    private Saved saved() throws IOException {
+if (!backup.manifest().groups().contains(group)) { return new Saved(List.of(), List.of()); }
         OmsMachine saved = new OmsMachine(Streams.source(group), stream -> new MemoryOutbox());
         try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), group))) {
             InputStream image = Transplant.imageIn(snapshot);
@@ -87,11 +98,11 @@ record LostRefusals(Backup backup, String group) {
             saved.attach(stream -> head.received(stream).id());
             saved.restore(image);
         }
-        return entriesAfter(
-                0, query -> (OmsReply.AuditTrail) OmsReply.CODEC.decode(saved.onQuery(OmsCall.CODEC.encode(query))));
+        Function<OmsCall, OmsReply> ask = query -> OmsReply.CODEC.decode(saved.onQuery(OmsCall.CODEC.encode(query)));
+return new Saved(entriesAfter(0, query -> (OmsReply.AuditTrail) ask.apply(query)), ((OmsReply.Claims) ask.apply(new OmsCall.GetClaims())).keys());
     }
 
-    static List<OmsReply.AuditEntry> entriesAfter(
+    private static List<OmsReply.AuditEntry> entriesAfter(
             long number, Function<OmsCall.GetAuditTrail, OmsReply.AuditTrail> trail) {
         List<OmsReply.AuditEntry> entries = new ArrayList<>();
         for (boolean more = true; more; ) {

@@ -53,6 +53,9 @@ private final boolean readsStandby;
     /** The keys that the rest of the cluster knows to be revoked. */
     private final Set<Identity> revoked = new LinkedHashSet<>();
 
+/** The broker keys whose first logons are among the lost changes. */
+private final Set<Identity> claims = new LinkedHashSet<>();
+
     public Survivor(Cluster cluster, String name, Consumer<String> report) {
         this(cluster, name, true, report);
     }
@@ -151,8 +154,8 @@ this.readsStandby = readsStandby;
 
     private void prepare(String member) {
         NodeClient node = cluster.node(member);
-        if (!givenUp.isEmpty() || !exchanges.all().isEmpty()) {
-            node.control(call -> new NodeMessage.GoOnFrom(call, givenUp, exchanges.all()), CALL);
+        if (!givenUp.isEmpty() || !exchanges.all().isEmpty() || !claims.isEmpty()) {
+            node.control(call -> new NodeMessage.GoOnFrom(call, givenUp, exchanges.all(), List.copyOf(claims)), CALL);
         }
         node.control(call -> new NodeMessage.KeepRevoked(call, List.copyOf(revoked)), CALL);
     }
@@ -182,7 +185,7 @@ this.readsStandby = readsStandby;
             LostChanges later = standby.changesAfter(
                     stream, givenUp.isEmpty() ? commonId(standby, stream, own) : givenUp.get(0).tail().id());
             lines.addAll(later.lines());
-            revoked.addAll(later.revoked());
+            revoked.addAll(later.revoked()); claims.addAll(later.claims());
         }
         return lines;
     }
@@ -203,7 +206,7 @@ this.readsStandby = readsStandby;
         long commonId = commonId(remains, stream, own);
         LostChanges lost =
                 new LostChanges(remains, stream, commonId, givenUp.get(0).tail().id());
-        revoked.addAll(lost.revoked());
+        revoked.addAll(lost.revoked()); claims.addAll(lost.claims());
         if (commonId < heldId && isBusBehind(stream, heldId)) {
             // The member would refill the bus with those before it has gone on from the published tail.
             throw new KestrelException(name + " may have other messages than were published in " + stream + ", "

@@ -1,0 +1,67 @@
+package io.kestrel.cli;
+
+import io.kestrel.platform.real.Tls;
+import io.kestrel.platform.real.Keys;
+import io.kestrel.client.BrokerListener;
+import io.kestrel.client.BrokerOptions;
+import io.kestrel.client.Broker;
+import io.kestrel.operations.Cluster;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A broker's first logon shuts trade keys out, and no recovery lets them in again. */
+class RecoveredClaimsTest {
+    private static final String CLAIM = "claim accounts 1-5 for broker key 1";
+
+    @TempDir
+    private Path dir;
+
+    @Test
+    void aForcedAdmissionKeepsOneThatItsSurvivorLacks() throws Exception {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            Disks disks = new Disks(local, dir);
+            Path stale = disks.copyOf("oms-1-a");
+            claim(local);
+            local.ok("verify");
+
+            assertThat(disks.force("oms-1-a", stale)).anyMatch(line -> line.contains(CLAIM));
+            assertClaimed(local);
+        }
+    }
+
+    @Test
+    void aRestoreKeepsOneOfAVenueThatNeverStartedTheSixthRules() throws Exception {
+        PreviousRelease old = new PreviousRelease("0.5.0");
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
+            String restore = "restore --from " + dir.resolve("backup");
+            Upgrades.create(old, local, " --replicas 1");
+            old.ok(local, "backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            claim(local);
+            local.ok("down");
+
+            local.run(restore).failedWith(1, CLAIM);
+            local.ok(restore + " --accept-data-loss");
+            assertClaimed(local);
+        }
+    }
+
+    private static void claim(TestCluster local) throws IOException {
+        try (Cluster cluster = local.open()) {
+            Broker.connect(cluster.config().gatewayAddresses(), Keys.parse(local.ok("key broker 1-5").get(0)), Tls.NONE, BrokerOptions.DEFAULT, new BrokerListener() {}).close();
+        }
+    }
+
+    private static void assertClaimed(TestCluster local) throws Exception {
+        local.ok("up");
+        String url = "ws://127.0.0.1:" + local.process("gateway-1").node().ports().webSocket();
+        String key = local.ok("key trade 1").get(0);
+        try (JsonTrader json = new JsonTrader(HttpClient.newHttpClient(), url)) {
+            json.send("{'type':'logon','take_over':true,'key':'" + key + "'}");
+            json.expect("{'type':'closed','cause':'superseded'}");
+        }
+    }
+}
