@@ -189,6 +189,10 @@ public sealed interface OmsCall {
         public static final int RULES = 5;
     }
 
+    /** Before a forced admission of matching, whose survivor's receipts end at {@code held}. Answered with {@link OmsReply.ReceiptsAfter}. */
+    @Tag(211)
+    record GetReceiptsAfter(int matchingGroup, Position held) implements Query {}
+
     /** Answered with {@link OmsReply.Claims}. */
     @Tag(210)
     record GetClaims() implements Query {}

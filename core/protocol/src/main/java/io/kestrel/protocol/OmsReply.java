@@ -153,6 +153,14 @@ public sealed interface OmsReply {
     @Tag(210)
     record Claims(List<Identity> keys) implements OmsReply {}
 
+    /**
+     * @param idle whether they follow that position, and concern only questions
+     * @param answeredId how far they have acknowledged the orders stream
+     * @param sequence the last that they have named
+     */
+    @Tag(211)
+    record ReceiptsAfter(long lastId, boolean idle, long answeredId, long sequence) implements OmsReply {}
+
     /** The account's last numbers as of a place in the reports stream, unless the outcome refuses the key. Its answers say nothing of their orders if {@code undescribed}. */
     @Tag(141)
     record Watch(

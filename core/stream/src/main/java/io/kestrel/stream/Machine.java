@@ -146,6 +146,9 @@ public interface Machine {
      */
     default void goOnAfter(LostExchange lost, long unsent, boolean lostReceipts) {}
 
+    /** The same for a survivor of matching, whose streams have been taken beyond lost questions and their receipts. */
+    default void goOnAfterQuestions(LostExchange lost, long timeMs) {}
+
     /** Just before {@link #startEra}: lost entries had given these broker keys their accounts. */
     default void keepClaims(List<Identity> brokerKeys) {}
 

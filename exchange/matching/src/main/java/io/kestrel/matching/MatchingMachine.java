@@ -525,6 +525,13 @@ public final class MatchingMachine implements Machine {
     }
 
     @Override
+    public void goOnAfterQuestions(LostExchange lost, long timeMs) {
+        lastSequence.set(0, Math.max(lastSequence.get(0), lost.sequence()));
+        entryTimeMs = timeMs;
+        tell(lost.span().omsGroup(), new Notice.QuestionsLost());
+    }
+
+    @Override
     public void startGeneration(long generation) {
         lastSequence.set(0, Generations.carry(lastSequence.get(0), generation));
     }

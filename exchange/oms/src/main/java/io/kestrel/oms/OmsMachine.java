@@ -114,7 +114,8 @@ public final class OmsMachine implements Machine {
         administration = new Administration(state, treasury, sessions, matching, changes, reporter, busts);
         opening = new Opening(group, state, changes, this::settledThrough);
         closings = new Closings(state, changes, this::settledThrough);
-        queries = new Queries(group, state, receipts, reporter, treasury, matching.states, record, sessions.brokers);
+        queries = new Queries(
+                group, state, receipts, reporter, treasury, matching.states, record, sessions.brokers, stream -> receivedIds.applyAsLong(stream));
     }
 
     /** The matching groups that have a listed instrument, whose receipts and results this group must be given. */

@@ -1,5 +1,8 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.Instrument;
+import java.util.function.ToLongFunction;
 import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.admin.Treasury;
 import io.kestrel.oms.funds.Receipts;
@@ -64,6 +67,7 @@ final class Queries {
     private final TradingStates states;
     private final RecordParts record;
     private final BrokerLogins brokers;
+private final ToLongFunction<String> receivedIds;
 
     Queries(
             int group,
@@ -73,8 +77,8 @@ final class Queries {
             Treasury treasury,
             TradingStates states,
             RecordParts record,
-            BrokerLogins brokers) {
-        this.brokers = brokers;
+            BrokerLogins brokers, ToLongFunction<String> receivedIds) {
+this.receivedIds = receivedIds; this.brokers = brokers;
         this.states = states;
         this.record = record;
         this.group = group;
@@ -146,7 +150,11 @@ final class Queries {
                     Math.max(get.afterNumber(), 0) < state.auditTrail.size() - TEXT_PAGE_ITEMS);
         } else if (query instanceof OmsCall.GetRequestRecord) {
             return record.describe();
-        } else if (query instanceof OmsCall.GetClaims) { return new OmsReply.Claims(brokers.claimants());
+        } else if (query instanceof OmsCall.GetReceiptsAfter get) {
+int from = get.matchingGroup();
+return from < 1 || from > Instrument.MAX_MATCHING_GROUP ? new OmsReply.Failed("there is no matching group " + from)
+ : receipts.describeAfter(from, get.held(), receivedIds.applyAsLong(Streams.receipts(from, group)));
+} else if (query instanceof OmsCall.GetClaims) { return new OmsReply.Claims(brokers.claimants());
 } else if (query instanceof OmsCall.GetVenue) {
             return venue();
         }

@@ -65,15 +65,23 @@ class LostDirectivesTest {
     void soIsASurvivorOfMatchingThatLacksOnlyASetting() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
             Disks disks = new Disks(local, dir);
+            local.ok(Tapes.load(dir, 200, 1));
+            local.ok("verify");
             Path stale = disks.copyOf("matching-1-a");
             local.ok("fees --maker-bps 10 --taker-bps 20");
-            local.awaitStatus(
-                    "the setting to be trimmed",
-                    status -> status.stream("orders-1-1")
-                            .filter(stream -> stream.trimmedId() == stream.lastId())
-                            .isPresent());
+            awaitTrims(local);
 
-            KnownBug.expectFailure("admin-3", "lacks committed entries", () -> disks.force("matching-1-a", stale));
+            disks.force("matching-1-a", stale);
+            assertThat(local.ok(Tapes.load(dir, 200, 1))).last().asString().contains("refused=0");
+            local.ok("verify");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+
+            stale = disks.copyOf("matching-1-a");
+            local.ok("halt");
+            local.ok("fees --maker-bps 20 --taker-bps 30");
+            awaitTrims(local);
+            disks.startOn("matching-1-a", stale);
+            local.run("force-admission --accept-data-loss matching-1-a").failedWith(1, "lacks committed entries");
         }
     }
 

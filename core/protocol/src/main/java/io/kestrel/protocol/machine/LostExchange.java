@@ -9,6 +9,9 @@ import java.util.List;
  * Directives and receipts that a survivor of order management lacks, and that their matching group has found to concern no order and no
  * funds. The survivor goes on after them.
  *
+ * <p>A survivor of matching can likewise lack questions and their receipts. Its span then leads from its own ends of the two streams to
+ * the last question that was acknowledged, and to the last receipt that order management has.
+ *
  * @param answeredId how far the lost receipts had acknowledged the orders stream, or zero if none is lost
  * @param sequence the last that those receipts named
  */

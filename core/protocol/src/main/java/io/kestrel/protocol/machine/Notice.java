@@ -50,6 +50,10 @@ public sealed interface Notice {
     @Tag(10)
     record Time(boolean overestimated) implements Notice {}
 
+    /** A forced admission has lost the receiver's latest questions, with the settings on them. Only under the sixth rules. */
+    @Tag(20)
+    record QuestionsLost() implements Notice {}
+
     /** The last price has reached a stop's, so that it has entered its book on these terms. */
     @Tag(9)
     record Triggered(

@@ -97,8 +97,9 @@ final class Interpreter {
             machine.keepClaims(start.claims());
 machine.startEra(start.era(), timeMs);
         } else if (command instanceof LogCommand.GoOnAfter gap) {
-            stream = gap.lost().span().receipts();
-            goOnAfter(gap.lost());
+            stream = gap.lost().span().orders();
+if (machine.receives(stream)) { goOnAfterQuestions(gap.lost(), timeMs); } else { stream = gap.lost().span().receipts();
+            goOnAfter(gap.lost()); }
         } else if (command instanceof LogCommand.StartGeneration start) {
             if (isBlank()) {
                 Position first = Generations.founding(start.generation());
@@ -272,6 +273,16 @@ machine.startEra(start.era(), timeMs);
         boolean lostReceipts = receipts.skipTo(span.receiptsTrimmed());
         if (unsent > 0 || lostReceipts) {
             machine.goOnAfter(lost, unsent, lostReceipts);
+        }
+    }
+
+    private void goOnAfterQuestions(LostExchange lost, long timeMs) {
+        LostExchange.Span span = lost.span();
+        PendingOutput receipts = outputs.named(span.receipts());
+        if (receipts.lastId() >= span.receiptsHeldId() && receipts.lastId() < span.receiptsTrimmed().id()) {
+            receipts.skipTo(span.receiptsTrimmed());
+            open(span.orders()).passOver(span.ordersTaken());
+            machine.goOnAfterQuestions(lost, timeMs);
         }
     }
 

@@ -1,5 +1,9 @@
 package io.kestrel.oms.funds;
 
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Position;
+import org.agrona.concurrent.UnsafeBuffer;
+import io.kestrel.protocol.Checksum;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
@@ -51,8 +55,14 @@ public final class Receipts {
 
     private long entryTimeMs;
 
+    // The stream's checksum, taken through the block only as far as it is needed.
+    private int checksum;
+    private int summedBytes;
+
     // Of the receipt that is being applied.
     private int matchingGroup;
+private long id;
+private int startByte;
     private long nextSequence;
     private int unanswered;
     private long timeMs;
@@ -87,6 +97,11 @@ public final class Receipts {
         return receiptedThrough.get(group);
     }
 
+    /** {@code lastId} is that of the group's last receipt. */
+    public OmsReply.ReceiptsAfter describeAfter(int group, Position held, long lastId) {
+        return new OmsReply.ReceiptsAfter(lastId, matching.idleReceipts.follow(group, held, lastId), matching.answeredId(group), through(group));
+    }
+
     /** For lost receipts, which answered no request. */
     public void passOver(int group, long throughSequence) {
         receiptedThrough.set(group, throughSequence);
@@ -107,6 +122,9 @@ public final class Receipts {
     public void onBlock(int group, Block receipts, long loggedMs) {
         entryTimeMs = loggedMs;
         matchingGroup = group;
+id = receipts.after().id();
+checksum = receipts.after().checksum();
+summedBytes = 0;
         block.copy(receipts.messages());
         messages = block.reader(0, block.length());
         resume();
@@ -121,8 +139,7 @@ public final class Receipts {
         for (int done = 0; done < SLICE_REQUESTS && isPaused(); ) {
             if (unanswered > 0) {
                 done += answerRun();
-            } else if (messages.nextMessage(message)) {
-                begin(Receipt.read(message));
+            } else { startByte = block.length() - messages.remaining(); if (messages.nextMessage(message)) { id++; begin(Receipt.read(message)); }
             }
         }
     }
@@ -140,11 +157,20 @@ public final class Receipts {
                 matching.states.onPassedOver(matchingGroup, receipt.count());
             } else if (receipt.count() == 0 && state.venue.hasRules5()) {
                 onNotice(Notice.CODEC.read(message));
-            }
+            } else if (matching.idleReceipts.areQuestions(matchingGroup, receipt.count())) { noteIdle(); }
+        }
+    }
+
+    private void noteIdle() {
+        if (state.venue.hasRules6()) {
+            checksum = Checksum.extend(checksum, new UnsafeBuffer(block.bytes()), summedBytes, startByte - summedBytes);
+            summedBytes = startByte;
+            matching.idleReceipts.add(matchingGroup, id, checksum);
         }
     }
 
     private void onNotice(Notice notice) {
+        if ((notice instanceof Notice.State plain && plain.calls().isEmpty()) || notice instanceof Notice.Time || notice instanceof Notice.QuestionsLost) { noteIdle(); }
         if (notice instanceof Notice.State told) {
             if (state.venue.hasRules6()) {
                 told.settings().forEach(latest -> settings.accept(latest, entryTimeMs));
@@ -162,7 +188,8 @@ public final class Receipts {
             busts.accept(step, entryTimeMs);
         } else if (notice instanceof Notice.Triggered stop) {
             onTriggered(stop);
-        } else if (notice instanceof Notice.Started) {
+        } else if (notice instanceof Notice.QuestionsLost) { matching.onQuestionsLost(matchingGroup);
+} else if (notice instanceof Notice.Started) {
             matching.handOver(matchingGroup);
         } else if (notice instanceof Notice.Time time) {
             if (time.overestimated()) {

@@ -44,6 +44,7 @@ public final class MatchingLink {
     public final SettingsPublisher settings;
     public final Protection protection;
     public final RollCalls rolls;
+public final IdleReceipts idleReceipts;
 
     private final int omsGroup;
     private final OmsState state;
@@ -85,6 +86,7 @@ public final class MatchingLink {
         rules = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
         clocks = new MatchingClocks(state);
         rolls = new RollCalls(omsGroup, state, states);
+idleReceipts = new IdleReceipts(state);
     }
 
     /** Whether both this group and that one are known to have started the fifth rules, so that it can read a prefix. */
@@ -218,6 +220,13 @@ public final class MatchingLink {
         Directive.CODEC.write(directive, outbox.begin(), state.venue.rulesVersion());
         outbox.end();
         state.sent.add(group, Pool.NONE, 0);
+if (state.venue.hasRules6() && directive instanceof Directive.Restrict wish && wish.onlyAsks()) { idleReceipts.onQuestion(group); }
+    }
+
+    /** A survivor of that group lacks questions, and so their settings, and perhaps has not answered the last. */
+    public void onQuestionsLost(int group) {
+        settings.handOver(group);
+        states.onLostAnswers(group, 0);
     }
 
     /** Counts lost directives as sent, and those that lost receipts answered as acknowledged. */
@@ -233,6 +242,11 @@ public final class MatchingLink {
             sent.answer(group, 1, lost.sequence());
         }
         states.onLostAnswers(group, unsent);
+    }
+
+    /** How far a group's receipts have acknowledged its orders stream. A query must make no stream. */
+    public long answeredId(int group) {
+        return state.sent.lastAnswered(group) == 0 ? 0 : outboxes.named(Streams.orders(omsGroup, group)).lastId() - state.sent.waiting(group);
     }
 
     /** Makes sure that there is an orders stream for each matching group that has an instrument. */

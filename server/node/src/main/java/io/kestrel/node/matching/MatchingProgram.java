@@ -1,5 +1,6 @@
 package io.kestrel.node.matching;
 
+import io.kestrel.node.common.Upkeep;
 import io.kestrel.matching.MatchingMachine;
 import io.kestrel.node.common.CommonParts;
 import io.kestrel.node.common.Program;
@@ -51,8 +52,17 @@ public final class MatchingProgram implements Program {
             }
         } else if (message instanceof NodeMessage.Fence fence) {
             silences.onHeard(session, fence.stream());
+        } else if (message instanceof NodeMessage.GoOnFrom given && concernsOnlyThisGroup(given)) {
+            Runnable done = () -> session.send(new NodeMessage.Reply(given.call(), Upkeep.NOTHING));
+            node.preparation().goOnFrom(session.link.identity(), given, done);
+            return true;
         }
         return false;
+    }
+
+    private boolean concernsOnlyThisGroup(NodeMessage.GoOnFrom given) {
+        return given.published().isEmpty()
+                && given.exchanges().stream().allMatch(lost -> node.adapter().machine().receives(lost.span().orders()));
     }
 
     @Override

@@ -68,7 +68,7 @@ this.readsStandby = readsStandby;
         this.group = cluster.config().node(name).group();
         this.wiring = new Wiring(cluster.config());
         this.report = report;
-        exchanges = new LostExchanges(cluster, List.of());
+        exchanges = new LostExchanges(cluster, false, List.of());
     }
 
     public void admit() throws IOException {
@@ -273,9 +273,7 @@ this.readsStandby = readsStandby;
     private Positions requireNothingMissing() throws IOException {
         Rehearsal.Findings own = rehearse(cluster, name, tails());
         requireEveryGroupInTheFile(own.positions());
-        if (Streams.kind(group).equals("oms")) {
-            exchanges = LostExchanges.find(cluster, Streams.source(group), own, others);
-        }
+        exchanges = Streams.kind(group).equals("oms") ? LostExchanges.find(cluster, Streams.source(group), own, others) : LostExchanges.findForMatching(cluster, Streams.source(group), own, others);
         List<String> missing = new ArrayList<>();
         others.forEach((other, theirs) -> {
             for (String stream : wiring.outputsOf(group)) {
