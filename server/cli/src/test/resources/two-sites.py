@@ -88,6 +88,10 @@ def nodes_at(site: range, prefix: str = "") -> list[str]:
     return [node for node, host in host_of.items() if host in site and node.startswith(prefix) and not node.startswith("keeper")]
 
 
+def oms_on(host: int) -> str:
+    return nodes_at(range(host, host + 1), "oms")[0]
+
+
 def copy_file(source: int) -> None:
     for host in {DESK, *PRIMARY, *WEST} - {source}:
         shutil.copy(home(source) / "cluster.toml", home(host) / "next.toml")
@@ -139,11 +143,11 @@ def await_standby() -> None:
 
 
 def switch_over() -> None:
-    host, move = WEST[0], "switchover --to west"
+    host, move = host_of["keeper-west"], "switchover --to west"
     await_standby()
     each("stop", awaited(host, move, "Stop them"))
     kill_when(host, move, lambda: file_has(host, "switchover to west"))
-    kill_when(host, move, lambda: pid("oms-1-west-a") > 0)
+    kill_when(host, move, lambda: pid(oms_on(host)) > 0)
     newcomers = awaited(host, move, "Copy the cluster's file")
     copy_file(host)
     each("start", newcomers + nodes_at(PRIMARY, "ledger"))
@@ -162,17 +166,17 @@ def switch_over() -> None:
 
 
 def promote() -> None:
-    host, move = PRIMARY[0], "promote primary --accept-data-loss --old-site-is-stopped"
+    host, move = host_of["keeper-primary"], "promote primary --accept-data-loss --old-site-is-stopped"
     cut = data("keeper-primary") / "promotion-2"
     kill_when(host, move, cut.exists)
     kill_when(host, move, lambda: file_has(host, "promotion to primary"))
-    kill_when(host, move, (data("oms-1-a") / "before-generation-5").exists)
+    kill_when(host, move, (data(oms_on(host)) / "before-generation-5").exists)
     awaited(host, move, "Copy the cluster's file and")
     copy_file(host)
-    for other, member in zip(PRIMARY[1:], "bc"):
+    for other in set(PRIMARY) - {host}:
         copy = shutil.copytree(cut, home(other) / "cut")
         restore = f"restore --from {copy} --plan {copy}/plan"
-        kill_when(other, restore, (data(f"oms-1-{member}") / "before-generation-5").exists)
+        kill_when(other, restore, (data(oms_on(other)) / "before-generation-5").exists)
         kestrel(other, restore)
     each("start", nodes_at(PRIMARY))
     kill_when(host, move, lambda: "IDs go on from" in said(host))
