@@ -40,7 +40,8 @@ void aForcedAdmissionNamesThoseInTheStandbysLedgerAndKeepsTheirRevocations(boole
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
             Disks disks = new Disks(local, dir);
             local.ok("deposit --account 1 --asset 0 --amount 1000 --id saved");
-            Path stale = disks.copyOf("oms-1-a");
+            local.awaitStatus("a trim", status -> status.stream("changes-1").filter(now -> now.trimmedId() == now.lastId()).isPresent());
+Path stale = disks.copyOf("oms-1-a");
             local.ok("stop bus-1-a");
 if (survivorHasOthers) {
     // Its log ends in changes that nobody else has seen, under the IDs of those that follow.
@@ -53,6 +54,9 @@ if (survivorHasOthers) {
     stale = disks.copyOfStopped("oms-1-a");
     local.ok("start keeper-standby");
     disks.goBackUnnoticed("oms-1-a", common);
+// A later term shows that the other copy is out of date.
+local.ok("stop oms-1-a");
+local.ok("start oms-1-a");
 }
             for (String change : List.of("revoke trade 1 --serial 1", PAYOUT)) {
                 assertThat(Await.until(
