@@ -8,7 +8,12 @@ Found by a model that tested the operator's tools. 0.5.0 admitted it.
 
 With several groups, the survivor [goes on after the lost messages](survivor-goes-on-after-directives.md). So does a survivor of `oms-2` that lacks only what it was told of them.
 
-**Still open.** With several order-management groups, a survivor of *matching* that lacks only a setting is refused. No fix was tried. It would have to go on after sequences and receipts that it never wrote.
-`LostDirectivesTest.soIsASurvivorOfMatching*` is expected to fail.
+**A survivor of matching** was still refused. Under rules 6, order management now remembers its latest run of receipts that concern only *questions*: settings, greetings and questions about the time (`IdleReceipts`).
+If the survivor's receipts end within that run, with the same checksum, it goes on after them and their sequences. It then tells the group, which sends all its settings again.
+Keeping only the place of the last real order would not do, since the survivor may have matched that order in entries that were never committed.
 
-**Tests.** `LostSettingsTest.aSoleGroupsSurvivorCanDoWithoutItsLastSettings`, `soCanASurvivorOfTheFirstOfTwoGroups` and `aSurvivorOfTheSecond*`; `LostDirectivesTest`.
+A survivor of matching that lacks a halt or a resume stays refused: matching owns the states, and has acted on them.
+
+**Cost.** Two comparisons for each receipt, and up to 8,192 rows for each matching group. An order's latency was not measured.
+
+**Tests.** `LostSettingsTest.aSoleGroupsSurvivorCanDoWithoutItsLastSettings`, `soCanASurvivorOfTheFirstOfTwoGroups`, `aSurvivorOfTheSecond*` and `aSurvivorOfMatching*`; `LostDirectivesTest`.

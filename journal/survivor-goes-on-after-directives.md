@@ -26,4 +26,4 @@ An order's latency was not measured.
 - A band, a phase, a cleared book or a bust, as in 0.5.0. Order management shows the first two, and cannot ask for them.
 - A directive that shared its block with an order, since they share a receipt.
 - Anything while matching has no leader, or either group is under rules 5.
-- A survivor of *matching* that lacks a directive. With several order-management groups, that includes a setting.
+- A survivor of *matching* that lacks any directive but a [question or a setting](bug-admin-3-survivor-lacked-only-fees.md).

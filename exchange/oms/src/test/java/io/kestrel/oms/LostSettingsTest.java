@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.machine.Directive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.FeeRates;
@@ -175,6 +176,48 @@ class LostSettingsTest {
         assertThat(exchange.judge(span)).hasSize(1);
         assertThat(exchange.judge(span.holding(new Position(span.ordersHeld().id(), 7))))
                 .isEmpty();
+    }
+
+    @Test
+    void aSurvivorOfMatchingCanDoWithoutSettingsWhichAreThenSentAgain() {
+        quote(exchange);
+        Position held = exchange.output("receipts-1-1").last();
+        changeSettings();
+        exchange.drain();
+        assertThat(receiptsAfter(held).idle()).isTrue();
+        assertThat(receiptsAfter(new Position(held.id(), 7)).idle()).as("with other receipts").isFalse();
+
+        long sequence = receiptsAfter(held).sequence() + 100;
+        exchange.matcher(1).goOnAfterQuestions(new LostExchange(exchange.spanOf(oms(1), 1), 0, sequence), oms(1).timeMs);
+        TestStream orders = oms(1).stream("orders-1-1");
+        long sentId = orders.lastId();
+        exchange.drain();
+
+        assertThat(TestStream.decode(orders.block(sentId, orders.lastId()), Directive.CODEC::read))
+                .flatMap(directive -> ((Directive.Restrict) directive).settings())
+                .anyMatch(settings -> settings.instrument() == 0);
+        assertThat(receiptsAfter(held).sequence()).isEqualTo(sequence);
+        assertTheQuoteTrades();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butNotWithoutAnOrderOrAHaltBeforeThem(boolean halts) {
+        exchange.drain();
+        Position held = exchange.output("receipts-1-1").last();
+        if (halts) {
+            oms(1).apply(new OmsChange.SetTrading(0, TradingState.HALTED));
+        } else {
+            exchange.fundedDesk(1, 1_000, 0).buy(1, 10, 2);
+        }
+        changeSettings();
+        exchange.drain();
+
+        assertThat(receiptsAfter(held).idle()).isFalse();
+    }
+
+    private OmsReply.ReceiptsAfter receiptsAfter(Position held) {
+        return oms(1).query(new OmsCall.GetReceiptsAfter(1, held), OmsReply.ReceiptsAfter.class);
     }
 
     /** Takes the exchange through some history, and returns a replica of a group that gets nothing after that. */
