@@ -13,4 +13,6 @@ A new kind of `Change.Event` would have needed new columns in the ledgers, and w
 
 **Cost.** One entry for each broker key. Nothing on an order's path.
 
-**Left.** A forced admission names a lost claim, but does not repeat it. A group that is younger than the backup starts without claims. A promotion keeps the claims that the standby has; a logon does not wait for it. In each case the broker's next logon claims again.
+**A forced admission** named a lost claim, but did not repeat it. The first leader's `StartEra` now carries such claims, so they hold before any logon (`RecoveredClaimsTest.aForcedAdmission*`).
+
+A group that is younger than the backup starts without accounts, and so without claims on them. A promotion keeps the claims that the standby has, since only withdrawals and revocations wait for it.

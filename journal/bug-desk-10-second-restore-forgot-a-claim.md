@@ -4,6 +4,8 @@ Found by a model that tested the operator's tools. A broker first logged on whil
 
 **Cause.** A restore finds claims in the history and the changes stream. A claim that it keeps went into neither.
 
-**Fix.** Under rules 6 it goes into the history, dated at the backup. It still reaches no ledger, so a second restore needs order management's folders to find it.
+**Fix.** Under rules 6 the first leader publishes it like a new claim. The first fix wrote it only to the history, where it was lost with order management's folders.
 
-**Test.** `BrokerLoginsTest.aClaimThatARestoreKeepsIsInTheHistoryForTheNext`.
+**Cost.** One change for each claim that is kept.
+
+**Test.** `BrokerLoginsTest.aClaimThatARecoveryKeepsIsPublishedOnceForTheNext`.

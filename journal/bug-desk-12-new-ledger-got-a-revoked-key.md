@@ -4,6 +4,8 @@ Found by a model that tested the operator's tools. A ledger was removed and its 
 
 **Cause.** A new node's key always had serial 1.
 
-**Fix.** It takes the serial after the one in `secrets/nodes/NAME.access`. If an operator has deleted that file, the serial is 1 again, and the key must be rotated.
+**Fix.** It takes the serial after the one in `secrets/nodes/NAME.access`. That file may have been deleted, so it also goes beyond those that `oms-1` has revoked, if the venue runs.
 
-**Test.** `LeftBehindTest.aLedgerThatTakesARemovedOnesNameGetsAnotherKey`.
+**Cost.** The command asks for the cluster's status.
+
+**Tests.** `LeftBehindTest.aLedgerThatTakesARemovedOnesNameGetsAnotherKey`, `SuccessorLedgerTest`.

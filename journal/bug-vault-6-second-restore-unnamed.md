@@ -6,6 +6,8 @@ Found by a model that tested the fix of desk-2. After one restore the bus died, 
 
 **Fix.** In any other generation, the list takes the entries after the last one that the backup has too. An entry counts as published only if a change has both its number and its time.
 
-**What is left.** By reading, the unpublished entries of a group that the backup lacks are not named one by one. That was not staged.
+A group that the backup lacks was passed over in the same way. It is now read as if its saved history were empty.
 
-**Test.** `BackupRestoredTwiceTest`.
+**Cost.** The restore reads that group's whole history.
+
+**Tests.** `BackupRestoredTwiceTest`, `UnpublishedChangesTest.aRestoreNames*`.
