@@ -38,6 +38,21 @@ class YoungGroupTest {
         }
     }
 
+    @Test
+    void oneThatIsAddedAfterARestoreLeavesNoAlarmAboutItsResults(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok("deposit --account 1 --asset 0 --amount 5 --id lost");
+            local.ok("down");
+            local.ok("restore --accept-data-loss --from " + dir.resolve("backup"));
+            local.ok("up");
+            local.ok("add-group matching");
+            local.ok("verify");
+
+            local.awaitStatus("no note", status -> status.node("oms-1-a").leads() && status.node("oms-1-a").note().isEmpty());
+        }
+    }
+
     private static List<String> forcedAdmissions(TestCluster local) {
         return local.ok("history").stream()
                 .filter(line -> line.contains("force-admission"))
