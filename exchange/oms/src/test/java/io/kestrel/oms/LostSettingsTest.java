@@ -217,6 +217,7 @@ class LostSettingsTest {
     }
 
     private OmsReply.ReceiptsAfter receiptsAfter(Position held) {
+oms(1).machine.attach(stream -> oms(1).receivedIds.getOrDefault(stream, 0L));
         return oms(1).query(new OmsCall.GetReceiptsAfter(1, held), OmsReply.ReceiptsAfter.class);
     }
 

@@ -183,7 +183,7 @@ this.readsStandby = readsStandby;
         List<String> lines = new ArrayList<>(lostPublished(stream, own));
         try (StandbyLedger standby = StandbyLedger.open(cluster, readsStandby)) {
             LostChanges later = standby.changesAfter(
-                    stream, givenUp.isEmpty() ? commonId(standby, stream, own) : givenUp.get(0).tail().id());
+                    stream, givenUp.isEmpty() ? commonId(standby, standby.lastId(stream), stream, own) : givenUp.get(0).tail().id());
             lines.addAll(later.lines());
             revoked.addAll(later.revoked()); claims.addAll(later.claims());
         }
@@ -203,7 +203,7 @@ this.readsStandby = readsStandby;
             return List.of();
         }
         Remains remains = new Remains(cluster, false);
-        long commonId = commonId(remains, stream, own);
+        long commonId = commonId(remains, givenUp.get(0).tail().id(), stream, own);
         LostChanges lost =
                 new LostChanges(remains, stream, commonId, givenUp.get(0).tail().id());
         revoked.addAll(lost.revoked()); claims.addAll(lost.claims());
@@ -216,9 +216,13 @@ this.readsStandby = readsStandby;
         return lost.lines();
     }
 
-    private long commonId(LaterMessages theirs, String stream, Positions own) throws IOException {
+    private long commonId(LaterMessages theirs, long theirLastId, String stream, Positions own) throws IOException {
         Positions.Output applied = Positions.of(cluster.node(name).status(CALL)).output(stream);
-        return new CommonPast(theirs, stream).lastId(applied, own.output(stream).last(), probes -> contradicted(stream, probes));
+        if (theirLastId < applied.last().id()) {
+// Nothing can be compared there, so the search starts earlier.
+applied = new Positions.Output(stream, applied.trimmed(), applied.trimmed());
+}
+return new CommonPast(theirs, stream).lastId(applied, own.output(stream).last(), probes -> contradicted(stream, probes));
     }
 
     private boolean isBusBehind(String stream, long id) {
