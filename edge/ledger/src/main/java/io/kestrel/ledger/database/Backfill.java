@@ -55,7 +55,7 @@ public final class Backfill implements AutoCloseable {
             Piece own = tables.in(stream, posted -> posted.read(fromId));
             Piece next = own instanceof Piece.Held ? own : other.read(stream, fromId);
             if (next instanceof Piece.Missing missing) {
-                skipTo(missing.gap().to());
+                skipTo(missing.gap().to(), missing.gap().cause() == Gap.Cause.RESTORE ? Gap.Cause.RESTORE : Gap.Cause.UNPROVED);
                 id = missing.gap().to().id();
             } else if (next instanceof Piece.Held held
                     && !(own instanceof Piece.End && !held.block().after().equals(cursor()))) {
@@ -72,6 +72,11 @@ public final class Backfill implements AutoCloseable {
     /** Moves the cursor beyond a gap. If a restore made that gap, whatever the database lacks of it is not lost. */
     public void passOver(Gap gap) throws SQLException {
         skipTo(gap.to(), gap.cause());
+        excuse(gap);
+    }
+
+    /** See {@link Gaps#excuse}. */
+    public void excuse(Gap gap) throws SQLException {
         tables.in(stream, posted -> posted.excuse(gap));
     }
 
@@ -80,7 +85,7 @@ public final class Backfill implements AutoCloseable {
         skipTo(position, Gap.Cause.RESTORE);
     }
 
-    private void skipTo(Position position, Gap.Cause cause) throws SQLException {
+    public void skipTo(Position position, Gap.Cause cause) throws SQLException {
         Position cursor = cursor();
         if (cursor.id() < position.id()) {
             require(tables.in(stream, posted -> posted.skip(new Gap(cursor, position, cause))), cursor);
@@ -98,7 +103,8 @@ public final class Backfill implements AutoCloseable {
                 require(held.block().after().equals(rest.after()), rest.after());
                 id = held.block().last().id();
             } else if (stored instanceof Piece.Missing missing) {
-                id = tables.in(stream, posted -> posted.replace(missing.gap(), rest));
+                // Statements have been given without those rows.
+id = missing.gap().cause() == Gap.Cause.UNPROVED ? missing.gap().to().id() : tables.in(stream, posted -> posted.replace(missing.gap(), rest));
             } else {
                 require(tables.in(stream, posted -> posted.post(List.of(rest))), rest.after());
                 return;

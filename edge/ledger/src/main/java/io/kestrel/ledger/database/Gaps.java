@@ -1,5 +1,6 @@
 package io.kestrel.ledger.database;
 
+import java.util.Locale;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.protocol.Position;
 import java.sql.Connection;
@@ -18,7 +19,7 @@ record Gaps(Connection connection, String table, int omsGroup) {
                     Sql.checksum(gap.from()),
                     gap.to().id(),
                     Sql.checksum(gap.to()),
-                    gap.cause() == Gap.Cause.RESTORE ? "restore" : "lost");
+                    gap.cause().isRestore() ? gap.cause().name().toLowerCase(Locale.ROOT) : "lost");
         }
     }
 
@@ -41,12 +42,12 @@ record Gaps(Connection connection, String table, int omsGroup) {
      */
     boolean excuse(Gap known) throws SQLException {
         boolean any = false;
-        for (Gap gap : known.cause() == Gap.Cause.RESTORE ? overlapping(known.from(), known.to()) : List.<Gap>of()) {
+        for (Gap gap : known.cause().isRestore() ? overlapping(known.from(), known.to()) : List.<Gap>of()) {
             if (gap.cause() == Gap.Cause.LOST) {
                 Position from = gap.from().id() < known.from().id() ? known.from() : gap.from();
                 Position to = gap.to().id() > known.to().id() ? known.to() : gap.to();
                 remove(from, to);
-                add(new Gap(from, to, Gap.Cause.RESTORE));
+                add(new Gap(from, to, known.cause()));
                 any = true;
             }
         }
@@ -68,7 +69,7 @@ record Gaps(Connection connection, String table, int omsGroup) {
                 row -> new Gap(
                         Sql.position(row, 1),
                         Sql.position(row, 3),
-                        "restore".equals(row.getString(5)) ? Gap.Cause.RESTORE : Gap.Cause.LOST),
+                        switch (String.valueOf(row.getString(5))) { case "restore" -> Gap.Cause.RESTORE; case "unproved" -> Gap.Cause.UNPROVED; default -> Gap.Cause.LOST; }),
                 omsGroup);
     }
 }

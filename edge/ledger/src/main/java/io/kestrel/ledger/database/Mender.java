@@ -139,7 +139,7 @@ public final class Mender {
         }
         if (theirs instanceof Piece.Held held) {
             id = tables.in(stream, posted -> posted.replace(gap, held.block()));
-            if (gap.cause() != Gap.Cause.RESTORE) {
+            if (!gap.cause().isRestore()) {
                 incident = "damaged or missing rows after ID " + afterId + " were copied from another ledger";
             }
             return true;
@@ -152,7 +152,7 @@ public final class Mender {
         id = Math.min(
                 gap.to().id(),
                 theirs instanceof Piece.Missing too ? too.gap().to().id() : Long.MAX_VALUE);
-        if (gap.cause() != Gap.Cause.RESTORE) {
+        if (!gap.cause().isRestore()) {
             lostRanges += gap.cause() == Gap.Cause.LOST ? 1 : 0;
             found.add("IDs " + (afterId + 1) + " to " + id + " are "
                     + gap.cause().name().toLowerCase(Locale.ROOT) + " and no other ledger supplies them");

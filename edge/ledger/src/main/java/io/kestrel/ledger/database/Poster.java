@@ -161,7 +161,7 @@ public final class Poster implements AutoCloseable {
         try {
             Piece next = peers.read(stream, cursor.id());
             return next instanceof Piece.Held
-                    || (next instanceof Piece.Missing missing && missing.gap().cause() == Gap.Cause.RESTORE);
+                    || (next instanceof Piece.Missing missing && missing.gap().cause().isRestore());
         } catch (KestrelException away) {
             return false;
         }
@@ -206,13 +206,13 @@ public final class Poster implements AutoCloseable {
         Gap.Cause cause = Generations.isStart(trimmed.id()) ? Gap.Cause.RESTORE : Gap.Cause.LOST;
         Gap theirs = piece instanceof Piece.Missing missing ? missing.gap() : new Gap(cursor, trimmed, cause);
         boolean trimmedAway = cursor.id() < trimmed.id();
-        if (!trimmedAway && theirs.cause() != Gap.Cause.RESTORE) {
+        if (!trimmedAway && !theirs.cause().isRestore()) {
             copyThroughId = 0;
             throw new KestrelException("neither the bus nor another ledger supplies ID " + (cursor.id() + 1));
         }
         // Nothing that follows the start of a generation depends on what came before it.
         String unanswered = piece.unanswered();
-        if (!unanswered.isEmpty() && cause == Gap.Cause.LOST && theirs.cause() != Gap.Cause.RESTORE) {
+        if (!unanswered.isEmpty() && cause == Gap.Cause.LOST && !theirs.cause().isRestore()) {
             throw new KestrelException("waiting for a ledger that has ID " + (cursor.id() + 1) + ": " + unanswered);
         }
         Gap gap =

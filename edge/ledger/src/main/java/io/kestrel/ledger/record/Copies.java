@@ -48,11 +48,13 @@ public final class Copies implements RecordSource {
         if (silent > 0 && silent == sources.size()) {
             throw new KestrelException("no ledger can supply " + stream + ": " + String.join("; ", failures));
         }
+
         if (gaps.isEmpty()) {
             return new Piece.End(lastId, String.join("; ", failures));
         }
         Gap shortest = Collections.min(
-                gaps, Comparator.comparingLong((Gap gap) -> gap.to().id()).thenComparing(Gap::cause));
+                gaps, Comparator.comparingLong((Gap gap) -> gap.to().id()).thenComparing(gap -> gap.cause() != Gap.Cause.UNPROVED).thenComparing(Gap::cause));
         return new Piece.Missing(shortest, String.join("; ", failures), inAll.contains(shortest));
+
     }
 }

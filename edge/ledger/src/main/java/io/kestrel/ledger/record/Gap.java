@@ -13,7 +13,11 @@ public record Gap(Position from, Position to, Cause cause) {
         /** The bus had trimmed them, and no ledger had them. */
         LOST,
         /** Their rows do not give the stream's checksum. This is found by reading, and never stored. */
-        DAMAGED
+        DAMAGED,
+        /** As {@link #RESTORE}, but a lost ledger may have had them, and given a statement with them. No backup fills such a gap. */
+        UNPROVED;
+
+        public boolean isRestore() { return this == RESTORE || this == UNPROVED; }
     }
 
     /** Whether it leads to a new generation's IDs. Nobody knows how many of those before were ever used. */

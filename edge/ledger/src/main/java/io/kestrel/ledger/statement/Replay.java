@@ -100,6 +100,7 @@ final class Replay {
     private @Nullable PeriodAccounts opening;
     private boolean marked;
     private boolean metGap;
+private boolean metUnproved;
     private @Nullable Lack lack;
     private @Nullable Lack lackBeforeOpening;
 
@@ -340,6 +341,10 @@ final class Replay {
         if (starting != null) {
             makerFills.forEach(fills -> settleWhile(fills, starting::follows));
             visitor.beforeOpening(starting);
+if (metUnproved && lack == null) {
+    lack = new Lack("the record may lack entries that oms-" + outline.group + " applied before it was restored at "
+        + Instant.ofEpochMilli(change.timeMs()) + ", since ledgers were lost too", false);
+}
         }
         visitor.onTime(change.timeMs());
         if (starting != null) {
@@ -363,6 +368,7 @@ final class Replay {
         opening = new PeriodAccounts(period, visitor::onEntry);
         marked = false;
         metGap = false;
+metUnproved = false;
         if (period.lacksPast && lack == null) {
             // An empty ledger cannot tell a restore's jump from the start of a group that was added after one.
             lack = new Lack(
@@ -495,10 +501,11 @@ final class Replay {
             visitor.onDoubt();
             metGap = true;
             Gap gap = missing.gap();
+metUnproved |= gap.cause() == Gap.Cause.UNPROVED && gap.to().id() > openedAfter(stream);
             if (lack != null && lack.fillable) {
                 return;
             }
-            if (gap.cause() == Gap.Cause.RESTORE && !missing.unanswered().isEmpty()) {
+            if (gap.cause().isRestore() && !missing.unanswered().isEmpty()) {
                 lack = new Lack(
                         "the balances depend on what followed ID " + gap.from().id() + " of " + stream
                                 + " before a restore, which a ledger that does not answer may have: "
@@ -508,9 +515,15 @@ final class Replay {
                 lack = new Lack(
                         "the balances depend on " + gap.range() + " of " + stream
                                 + ", which no ledger that could be read has",
-                        gap.cause() != Gap.Cause.RESTORE);
+                        !gap.cause().isRestore());
             }
         });
+    }
+
+    /** The trades' jump may be read only after the opening that follows it. */
+    private long openedAfter(String stream) {
+        PeriodAccounts latest = latestAccounts();
+        return latest == null || !Streams.kind(stream).equals("trades") ? 0 : latest.period.start.afterTradeId();
     }
 
     private void notYet(String what) {

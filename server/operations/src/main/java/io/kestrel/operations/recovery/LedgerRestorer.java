@@ -85,7 +85,8 @@ this.config = cluster.config();
                 report.accept(name + "it holds " + Wiring.range(saved.last().id(), postedId)
                         + ", which the restored balances lack");
             }
-            database.passOver(new Gap(saved.last(), plan.startOf(stream), Gap.Cause.RESTORE));
+            database.excuse(new Gap(saved.last(), plan.startOf(stream), Gap.Cause.UNPROVED));
+database.skipTo(plan.startOf(stream), plan.recordUnproved() ? Gap.Cause.UNPROVED : Gap.Cause.RESTORE);
         });
     }
 

@@ -20,6 +20,7 @@ import java.util.List;
  * @param folders those of order management and matching on the machine that planned
  * @param claims broker keys whose accounts stay closed to trade keys, although the backup may not know it
  * @param readsStandby the ledgers get the lost rows that the standby site's has, so that both sites give the same statements
+ * @param recordUnproved a ledger that is lost may have had later rows than any that is left
  */
 public record Plan(
         String cluster,
@@ -31,7 +32,7 @@ public record Plan(
         @Since(4) long timeMs,
         @Since(4) List<Tail> busTails,
         @Since(4) List<Folder> folders,
-        @Since(6) List<Identity> claims, @Since(6) boolean readsStandby) {
+        @Since(6) List<Identity> claims, @Since(6) boolean readsStandby, @Since(6) boolean recordUnproved) {
     /** A node's data folder, with a number that changes whenever the node starts. */
     public record Folder(String node, long runs) {}
 

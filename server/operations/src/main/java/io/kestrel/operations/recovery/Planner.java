@@ -94,7 +94,7 @@ public final class Planner {
         for (String group : new Wiring(cluster.config()).ofKind("oms")) {
             loss.compare(group, heard.get(group), tails);
         }
-        Plan plan = decide(choices, generations, loss, false, tails, busTails);
+        Plan plan = decide(choices, generations, loss, false, tails, busTails, new RecordProof(cluster, backup, remains, standby).holds(heard, tails));
         if (plan.losesData()) {
             saveUnconsumed(remains, Restorer.asideOf(cluster, plan).resolve("bus"));
         }
@@ -117,7 +117,7 @@ public final class Planner {
         for (String group : new Wiring(cluster.config()).ofKind("oms")) {
             loss.compare(group, heard.get(group), Map.of());
         }
-        return decide(choices, generations, loss, true, Map.of(), List.of());
+        return decide(choices, generations, loss, true, Map.of(), List.of(), new RecordProof(cluster, backup, remains, standby).holds(heard, Map.of()));
     }}
 
     /**
@@ -209,8 +209,7 @@ public final class Planner {
             Loss loss,
             boolean busLost,
             Map<String, Position> tails,
-            List<Plan.Tail> busTails)
-            throws IOException {
+            List<Plan.Tail> busTails, boolean recordProved) throws IOException {
         if (!loss.isNothing() && !choices.acceptLoss()) {
             throw new KestrelException("the backup lacks:" + loss.describe()
                     + "\nNothing was changed. To go on without these, add --accept-data-loss.");
@@ -238,7 +237,7 @@ public final class Planner {
                 System.currentTimeMillis(),
                 busTails,
                 PlanAge.foldersBefore(cluster, generation),
-                withUnfinished(Plan::claims, loss.claims()), choices.readsStandby() && !loss.isNothing());
+                withUnfinished(Plan::claims, loss.claims()), choices.readsStandby() && !loss.isNothing(), !recordProved || unfinishedPlans().stream().anyMatch(Plan::recordUnproved));
     }
 
     /** The folders that told an unfinished restore of its keys can no longer be run. */

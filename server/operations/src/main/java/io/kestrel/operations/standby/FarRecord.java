@@ -142,9 +142,9 @@ return more;
         }
     }
 
-    /** Only trades and changes jump. */
+    /** Only trades and changes jump. The lost site's ledgers may have had more. */
     void jump(String stream, Position to) throws SQLException {
-        table(stream).skipTo(to);
+        table(stream).skipTo(to, Gap.Cause.UNPROVED);
     }
 
     @Override

@@ -161,7 +161,7 @@ final class LedgerCheck {
     }
 
     private static String describe(Gap gap) {
-        if (gap.isJump() && gap.cause() == Gap.Cause.RESTORE) {
+        if (gap.isJump() && gap.cause().isRestore()) {
             return String.format(
                     Locale.ROOT,
                     "lacks any that followed ID %,d before the restore to generation %d",
@@ -173,7 +173,7 @@ final class LedgerCheck {
                 ? String.format(
                         Locale.ROOT, "the %,d", gap.to().id() - gap.from().id())
                 : "those";
-        return "has LOST " + count + " with " + gap.range() + (gap.cause() == Gap.Cause.RESTORE ? " in a restore" : "");
+        return "has LOST " + count + " with " + gap.range() + (gap.cause().isRestore() ? " in a restore" : "");
     }
 
     private void checkBalances(BooleanSupplier atRest) {

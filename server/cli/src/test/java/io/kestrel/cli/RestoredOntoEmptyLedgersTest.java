@@ -1,0 +1,56 @@
+package io.kestrel.cli;
+
+import java.time.temporal.ChronoUnit;
+import java.time.ZoneOffset;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.Instant;
+import io.kestrel.operations.Await;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.nio.file.Path;
+import java.io.IOException;
+import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class RestoredOntoEmptyLedgersTest {
+    @Test
+    void aLostDayFailsAndALaterBackupChangesNoOther(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("old"));
+            local.ok("withdraw --account 1 --asset 0 --amount 300 --id payout");
+            String lostDay = statementOfADayThatEndsNow();
+            assertThat(local.ok(lostDay)).anyMatch(line -> line.contains("payout"));
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("new"));
+            local.ok("down");
+            for (String node : List.of("oms-1-a", "matching-1-a", "bus-1-a", "ledger-1")) {
+                new Disks(local, dir).erase(node);
+            }
+            local.ok("restore --bus-lost --accept-data-loss --generation 2 --from " + dir.resolve("old"));
+            local.ok("up");
+            local.ok("repair-bus --consumers-from " + dir.resolve("old"));
+            String restoresDay = statementOfADayThatEndsNow();
+            List<String> given = local.ok(restoresDay);
+            Run lost = local.run(lostDay);
+
+            local.ok("stop ledger-1");
+            local.ok("restore --record-only --from " + dir.resolve("new"));
+            local.ok("up");
+
+            assertAll(
+                    () -> lost.failedWith(1, "since ledgers were lost too"),
+                    () -> assertThat(local.ok(restoresDay)).isEqualTo(given));
+            local.ok("verify");
+        }
+    }
+
+    private static String statementOfADayThatEndsNow() throws IOException {
+        Instant midnight = Instant.now().plusSeconds(2).truncatedTo(ChronoUnit.SECONDS);
+        Await.until(TestCluster.PATIENCE, () -> Instant.now().isAfter(midnight));
+        int second = LocalTime.ofInstant(midnight, ZoneOffset.UTC).toSecondOfDay();
+        ZoneOffset zone = ZoneOffset.ofTotalSeconds(second < 43_200 ? -second : 86_400 - second);
+        return "statement --account 1 --date " + LocalDate.ofInstant(midnight, zone).minusDays(1) + " --zone=" + zone;
+    }
+}
