@@ -289,7 +289,9 @@ public sealed interface NodeMessage {
     record GoOnFrom(
             long call,
             List<NodeStatus.Input> published,
-            @Since(6) List<LostExchange> exchanges, @Since(6) List<Identity> claims) implements Upkeep {}
+            @Since(6) List<LostExchange> exchanges,
+            @Since(6) List<Identity> claims)
+            implements Upkeep {}
 
     /** Precedes a forced admission: if this node leads, it revokes whichever of these its log has lost, before any input. */
     @Tag(118)

@@ -154,6 +154,8 @@ public sealed interface OmsReply {
     record Claims(List<Identity> keys) implements OmsReply {}
 
     /**
+     * A matching group's receipts after a position.
+     *
      * @param idle whether they follow that position, and concern only questions
      * @param answeredId how far they have acknowledged the orders stream
      * @param sequence the last that they have named

@@ -180,7 +180,9 @@ public final class Rights {
         }
         if (call instanceof OmsCall.GetConsumers
                 || call instanceof OmsCall.GetSettings
-                || call instanceof OmsCall.GetTotals || call instanceof OmsCall.GetClaims || call instanceof OmsCall.GetReceiptsAfter
+                || call instanceof OmsCall.GetTotals
+                || call instanceof OmsCall.GetClaims
+                || call instanceof OmsCall.GetReceiptsAfter
                 || call instanceof OmsCall.GetAuditTrail) {
             return READERS;
         }

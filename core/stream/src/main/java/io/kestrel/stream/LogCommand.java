@@ -78,7 +78,10 @@ public sealed interface LogCommand {
      * @param claims see {@link Machine#keepClaims}
      */
     @Tag(29)
-    record StartEra(long era, @Since(2) List<NodeStatus.Input> published, @Since(6) List<Identity> claims) implements LogCommand {
+    record StartEra(
+            long era,
+            @Since(2) List<NodeStatus.Input> published,
+            @Since(6) List<Identity> claims) implements LogCommand {
         public StartEra(long era) {
             this(era, List.of(), List.of());
         }

@@ -1,6 +1,5 @@
 package io.kestrel.stream;
 
-import java.util.List;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
@@ -10,6 +9,7 @@ import io.kestrel.protocol.machine.LostExchange;
 import io.kestrel.replication.Image;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.function.ToLongFunction;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;

@@ -1,16 +1,16 @@
 package io.kestrel.ledger;
 
-import java.util.function.Predicate;
-import org.agrona.DirectBuffer;
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.ledger.record.Piece;
-import io.kestrel.protocol.NodeMessage;
-import io.kestrel.platform.Platform;
-import io.kestrel.platform.Identity;
 import io.kestrel.ledger.record.RecordSource;
-import io.kestrel.platform.Worker;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
+import io.kestrel.platform.Platform;
+import io.kestrel.platform.Worker;
+import io.kestrel.protocol.NodeMessage;
+import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
 
 /** Lets a recovery read rows from a process that is no ledger, with a {@link LedgerClient}. All else goes to another listener. */
 public final class RowsDesk implements Link.Listener {
@@ -51,7 +51,8 @@ public final class RowsDesk implements Link.Listener {
 
     private NodeMessage answer(long call, LedgerCall.Read read) {
         try {
-            return new NodeMessage.Reply(call, Piece.CODEC.encode(rows.read(read.stream(), Math.max(0, read.afterId()))));
+            return new NodeMessage.Reply(
+                    call, Piece.CODEC.encode(rows.read(read.stream(), Math.max(0, read.afterId()))));
         } catch (KestrelException e) {
             return new NodeMessage.Rejected(call, String.valueOf(e.getMessage()));
         }

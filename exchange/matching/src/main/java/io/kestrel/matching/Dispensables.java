@@ -38,7 +38,9 @@ final class Dispensables {
     }
 
     static boolean include(Notice notice) {
-        return notice instanceof Notice.State || notice instanceof Notice.Pulled || notice instanceof Notice.QuestionsLost;
+        return notice instanceof Notice.State
+                || notice instanceof Notice.Pulled
+                || notice instanceof Notice.QuestionsLost;
     }
 
     /** Returns whether all of its messages are dispensable. Otherwise none counts as such, since they share a receipt. */

@@ -115,7 +115,15 @@ public final class OmsMachine implements Machine {
         opening = new Opening(group, state, changes, this::settledThrough);
         closings = new Closings(state, changes, this::settledThrough);
         queries = new Queries(
-                group, state, receipts, reporter, treasury, matching.states, record, sessions.brokers, stream -> receivedIds.applyAsLong(stream));
+                group,
+                state,
+                receipts,
+                reporter,
+                treasury,
+                matching.states,
+                record,
+                sessions.brokers,
+                stream -> receivedIds.applyAsLong(stream));
     }
 
     /** The matching groups that have a listed instrument, whose receipts and results this group must be given. */
@@ -554,7 +562,7 @@ public final class OmsMachine implements Machine {
                 matching.settings.onRecovery();
                 opening.start(restored ? Change.Cause.RESTORE : Change.Cause.FORCED_ADMISSION, timeMs);
             }
-sessions.brokers.publishKeptClaims(timeMs);
+            sessions.brokers.publishKeptClaims(timeMs);
         }
     }
 

@@ -1,9 +1,5 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.Streams;
-import io.kestrel.protocol.Instrument;
-import java.util.function.ToLongFunction;
-import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.admin.Treasury;
 import io.kestrel.oms.funds.Receipts;
 import io.kestrel.oms.memory.RecordList;
@@ -25,6 +21,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
@@ -36,12 +33,14 @@ import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Submission;
+import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.state.Pool;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Answers queries. They run on the thread that takes orders, so each page is a bounded piece of work. */
@@ -67,7 +66,7 @@ final class Queries {
     private final TradingStates states;
     private final RecordParts record;
     private final BrokerLogins brokers;
-private final ToLongFunction<String> receivedIds;
+    private final ToLongFunction<String> receivedIds;
 
     Queries(
             int group,
@@ -77,8 +76,10 @@ private final ToLongFunction<String> receivedIds;
             Treasury treasury,
             TradingStates states,
             RecordParts record,
-            BrokerLogins brokers, ToLongFunction<String> receivedIds) {
-this.receivedIds = receivedIds; this.brokers = brokers;
+            BrokerLogins brokers,
+            ToLongFunction<String> receivedIds) {
+        this.receivedIds = receivedIds;
+        this.brokers = brokers;
         this.states = states;
         this.record = record;
         this.group = group;
@@ -151,11 +152,13 @@ this.receivedIds = receivedIds; this.brokers = brokers;
         } else if (query instanceof OmsCall.GetRequestRecord) {
             return record.describe();
         } else if (query instanceof OmsCall.GetReceiptsAfter get) {
-int from = get.matchingGroup();
-return from < 1 || from > Instrument.MAX_MATCHING_GROUP ? new OmsReply.Failed("there is no matching group " + from)
- : receipts.describeAfter(from, get.held(), receivedIds.applyAsLong(Streams.receipts(from, group)));
-} else if (query instanceof OmsCall.GetClaims) { return new OmsReply.Claims(brokers.claimants());
-} else if (query instanceof OmsCall.GetVenue) {
+            int from = get.matchingGroup();
+            return from < 1 || from > Instrument.MAX_MATCHING_GROUP
+                    ? new OmsReply.Failed("there is no matching group " + from)
+                    : receipts.describeAfter(from, get.held(), receivedIds.applyAsLong(Streams.receipts(from, group)));
+        } else if (query instanceof OmsCall.GetClaims) {
+            return new OmsReply.Claims(brokers.claimants());
+        } else if (query instanceof OmsCall.GetVenue) {
             return venue();
         }
         throw new NoOtherCase(query);

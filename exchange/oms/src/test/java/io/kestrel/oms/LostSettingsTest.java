@@ -1,6 +1,5 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.machine.Directive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.FeeRates;
@@ -14,6 +13,7 @@ import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.machine.Directive;
 import io.kestrel.protocol.machine.LostExchange;
 import io.kestrel.protocol.machine.MatchingCall;
 import java.util.List;
@@ -185,10 +185,13 @@ class LostSettingsTest {
         changeSettings();
         exchange.drain();
         assertThat(receiptsAfter(held).idle()).isTrue();
-        assertThat(receiptsAfter(new Position(held.id(), 7)).idle()).as("with other receipts").isFalse();
+        assertThat(receiptsAfter(new Position(held.id(), 7)).idle())
+                .as("with other receipts")
+                .isFalse();
 
         long sequence = receiptsAfter(held).sequence() + 100;
-        exchange.matcher(1).goOnAfterQuestions(new LostExchange(exchange.spanOf(oms(1), 1), 0, sequence), oms(1).timeMs);
+        exchange.matcher(1)
+                .goOnAfterQuestions(new LostExchange(exchange.spanOf(oms(1), 1), 0, sequence), oms(1).timeMs);
         TestStream orders = oms(1).stream("orders-1-1");
         long sentId = orders.lastId();
         exchange.drain();
@@ -217,7 +220,7 @@ class LostSettingsTest {
     }
 
     private OmsReply.ReceiptsAfter receiptsAfter(Position held) {
-oms(1).machine.attach(stream -> oms(1).receivedIds.getOrDefault(stream, 0L));
+        oms(1).machine.attach(stream -> oms(1).receivedIds.getOrDefault(stream, 0L));
         return oms(1).query(new OmsCall.GetReceiptsAfter(1, held), OmsReply.ReceiptsAfter.class);
     }
 

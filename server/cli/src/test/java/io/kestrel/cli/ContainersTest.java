@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -8,6 +7,7 @@ import io.kestrel.operations.Cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -44,19 +44,30 @@ class ContainersTest {
 
     @Test
     void sixHostsSwitchOverAndPromoteAlthoughEachStepIsInterrupted() throws IOException {
-        inANamespace("python3", "two-sites.py moves", (printed, witnesses) -> assertThat(printed)
-                .anyMatch(line -> line.startsWith("west serves, and the standby site primary"))
-                .anyMatch(line -> line.startsWith("primary serves"))
-                .contains("40 requests")
-                .noneMatch(line -> line.matches(".*undid posted entries in [1-9].*"))
-                .filteredOn(line -> line.contains("its entries add up"))
-                .hasSize(2));
+        inANamespace(
+                "python3",
+                "two-sites.py moves",
+                (printed, witnesses) -> assertThat(printed)
+                        .anyMatch(line -> line.startsWith("west serves, and the standby site primary"))
+                        .anyMatch(line -> line.startsWith("primary serves"))
+                        .contains("40 requests")
+                        .noneMatch(line -> line.matches(".*undid posted entries in [1-9].*"))
+                        .filteredOn(line -> line.contains("its entries add up"))
+                        .hasSize(2));
     }
 
     @Test
     void aRestoreOnAnotherHostTakesWhatOnlyTheStandbyHas() throws IOException {
-        inANamespace("python3", "two-sites.py restore", (printed, witnesses) -> assertThat(String.join("\n", printed))
-                .containsSubsequence("See that keeper-west runs", "revoke trade key 1 of 1", "transfer payout", "withdrawal", "its entries add up"));
+        inANamespace(
+                "python3",
+                "two-sites.py restore",
+                (printed, witnesses) -> assertThat(String.join("\n", printed))
+                        .containsSubsequence(
+                                "See that keeper-west runs",
+                                "revoke trade key 1 of 1",
+                                "transfer payout",
+                                "withdrawal",
+                                "its entries add up"));
     }
 
     @Test
@@ -89,12 +100,13 @@ class ContainersTest {
         try {
             List<String> command = new ArrayList<>(unshare);
             command.add(Programs.find(interpreter).toString());
-command.addAll(List.of(("src/test/resources/" + script).split(" ", -1)));
-command.addAll(List.of(
-                    dir.toString(),
-                    witnesses.toString()));
+            command.addAll(List.of(("src/test/resources/" + script).split(" ", -1)));
+            command.addAll(List.of(dir.toString(), witnesses.toString()));
             command.addAll(Run.commandLine(List.of()));
-            check.accept(Run.of(command, Duration.ofMinutes(script.endsWith("moves") ? 14 : 5)).lines(), witnesses);
+            check.accept(
+                    Run.of(command, Duration.ofMinutes(script.endsWith("moves") ? 14 : 5))
+                            .lines(),
+                    witnesses);
         } finally {
             IoUtil.delete(witnesses.toFile(), false);
         }

@@ -1,14 +1,11 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.process.NodeProcess;
-import io.kestrel.operations.site.SiteSteps;
 import io.kestrel.protocol.OmsCall;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -139,7 +136,11 @@ class InterruptedMovesTest {
     void nothingElseFinishesASwitchoverWhoseKeeperHasLostItsDisk() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
             local.ok(Tapes.load(dir, 2_000, 1));
-            local.awaitStatus("a trim", status -> status.stream("trades-1").filter(now -> now.trimmedId() > 0).isPresent());
+            local.awaitStatus(
+                    "a trim",
+                    status -> status.stream("trades-1")
+                            .filter(now -> now.trimmedId() > 0)
+                            .isPresent());
             moveTheLeaders(local);
             local.ok("stop keeper-standby");
             for (String node : List.of("keeper-standby", "ledger-standby-1")) {

@@ -6,7 +6,6 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
 import io.kestrel.protocol.TradingState;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,17 +1,18 @@
 package io.kestrel.cli;
 
-import io.kestrel.platform.real.Tls;
-import io.kestrel.platform.real.Keys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Broker;
 import io.kestrel.client.BrokerListener;
 import io.kestrel.client.BrokerOptions;
-import io.kestrel.client.Broker;
 import io.kestrel.operations.Cluster;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import io.kestrel.platform.real.Keys;
+import io.kestrel.platform.real.Tls;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A broker's first logon shuts trade keys out, and no recovery lets them in again. */
 class RecoveredClaimsTest {
@@ -51,13 +52,20 @@ class RecoveredClaimsTest {
 
     private static void claim(TestCluster local) throws IOException {
         try (Cluster cluster = local.open()) {
-            Broker.connect(cluster.config().gatewayAddresses(), Keys.parse(local.ok("key broker 1-5").get(0)), Tls.NONE, BrokerOptions.DEFAULT, new BrokerListener() {}).close();
+            Broker.connect(
+                            cluster.config().gatewayAddresses(),
+                            Keys.parse(local.ok("key broker 1-5").get(0)),
+                            Tls.NONE,
+                            BrokerOptions.DEFAULT,
+                            new BrokerListener() {})
+                    .close();
         }
     }
 
     private static void assertClaimed(TestCluster local) throws Exception {
         local.ok("up");
-        String url = "ws://127.0.0.1:" + local.process("gateway-1").node().ports().webSocket();
+        String url =
+                "ws://127.0.0.1:" + local.process("gateway-1").node().ports().webSocket();
         String key = local.ok("key trade 1").get(0);
         try (JsonTrader json = new JsonTrader(HttpClient.newHttpClient(), url)) {
             json.send("{'type':'logon','take_over':true,'key':'" + key + "'}");

@@ -1,18 +1,19 @@
 package io.kestrel.cli;
 
-import java.time.temporal.ChronoUnit;
-import java.time.ZoneOffset;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.kestrel.operations.Await;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
-import java.time.Instant;
-import io.kestrel.operations.Await;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.nio.file.Path;
-import java.io.IOException;
-import static org.junit.jupiter.api.Assertions.assertAll;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RestoredOntoEmptyLedgersTest {
     @Test
@@ -51,6 +52,7 @@ class RestoredOntoEmptyLedgersTest {
         Await.until(TestCluster.PATIENCE, () -> Instant.now().isAfter(midnight));
         int second = LocalTime.ofInstant(midnight, ZoneOffset.UTC).toSecondOfDay();
         ZoneOffset zone = ZoneOffset.ofTotalSeconds(second < 43_200 ? -second : 86_400 - second);
-        return "statement --account 1 --date " + LocalDate.ofInstant(midnight, zone).minusDays(1) + " --zone=" + zone;
+        return "statement --account 1 --date "
+                + LocalDate.ofInstant(midnight, zone).minusDays(1) + " --zone=" + zone;
     }
 }

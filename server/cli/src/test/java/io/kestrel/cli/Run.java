@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.process.Jvm;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,9 +37,11 @@ record Run(int exit, String out, String err) {
         return Jvm.kestrel(flags, arguments);
     }
 
-    static Run of(List<String> commandLine) { return of(commandLine, Duration.ofMinutes(5)); }
+    static Run of(List<String> commandLine) {
+        return of(commandLine, Duration.ofMinutes(5));
+    }
 
- static Run of(List<String> commandLine, Duration limit) {
+    static Run of(List<String> commandLine, Duration limit) {
         try {
             Path out = Files.createTempFile("kestrel-", ".out");
             Path err = Files.createTempFile("kestrel-", ".err");
@@ -48,8 +50,10 @@ record Run(int exit, String out, String err) {
                     .redirectError(err.toFile())
                     .start();
             try {
-                int exit =
-                        process.onExit().orTimeout(limit.toSeconds(), TimeUnit.SECONDS).join().exitValue();
+                int exit = process.onExit()
+                        .orTimeout(limit.toSeconds(), TimeUnit.SECONDS)
+                        .join()
+                        .exitValue();
                 return new Run(exit, Files.readString(out), Files.readString(err));
             } finally {
                 process.destroyForcibly();

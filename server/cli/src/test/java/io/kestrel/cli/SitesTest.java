@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import io.kestrel.stream.Positions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.NodeConfig;
@@ -16,6 +15,7 @@ import io.kestrel.operations.standby.KeeperFolder;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -112,7 +112,7 @@ class SitesTest {
             assertWholeRecord(local);
 
             assertTheLastSettledFillIsRecorded(local);
-local.run("start oms-1-a").failedWith(2, "which is the standby");
+            local.run("start oms-1-a").failedWith(2, "which is the standby");
             Path stale = Files.writeString(local.dir().resolve("old.toml"), oldFile);
             Run.kestrel(List.of("node", "--config", stale.toString(), "oms-1-a"))
                     .failedWith(1, "knows of a promotion");
@@ -178,17 +178,27 @@ local.run("start oms-1-a").failedWith(2, "which is the standby");
     /** Returns once the standby's ledger has all that oms-1 has written so far. */
     static void awaitFarRecord(TestCluster local) throws IOException {
         try (Cluster cluster = local.open()) {
-            Positions written = Positions.of(cluster.node(local.leaderOf("oms-1")).status(TestCluster.PATIENCE));
+            Positions written =
+                    Positions.of(cluster.node(local.leaderOf("oms-1")).status(TestCluster.PATIENCE));
             for (String stream : List.of("trades-1", "changes-1", "requests-1")) {
-                assertThat(Await.until(TestCluster.PATIENCE, () -> Positions.of(cluster.node("keeper-standby").status(TestCluster.PATIENCE))
-                        .received(stream).id() >= written.output(stream).last().id())).as(stream).isTrue();
+                assertThat(Await.until(
+                                TestCluster.PATIENCE,
+                                () -> Positions.of(cluster.node("keeper-standby")
+                                                        .status(TestCluster.PATIENCE))
+                                                .received(stream)
+                                                .id()
+                                        >= written.output(stream).last().id()))
+                        .as(stream)
+                        .isTrue();
             }
         }
     }
 
     /** Repeats a withdrawal or a revocation until the standby has it. */
     static void confirm(TestCluster local, String change) throws IOException {
-        assertThat(Await.until(TestCluster.PATIENCE, () -> local.run(change).exit() == 0)).as(change).isTrue();
+        assertThat(Await.until(TestCluster.PATIENCE, () -> local.run(change).exit() == 0))
+                .as(change)
+                .isTrue();
     }
 
     static void killTheServingSite(TestCluster local) throws IOException {
@@ -211,10 +221,13 @@ local.run("start oms-1-a").failedWith(2, "which is the standby");
     private static void assertTheLastSettledFillIsRecorded(TestCluster local) throws IOException {
         NodeConfig ledger = local.process("ledger-standby-1").node();
         String last = " FROM trades WHERE oms_group = 1 ORDER BY id DESC LIMIT 1";
-        assertThat(Generations.of(KeeperFaultsTest.number(ledger, "SELECT id" + last))).isEqualTo(2);
-        String result = "," + KeeperFaultsTest.number(ledger, "SELECT matching_group" + last) + "," + KeeperFaultsTest.number(ledger, "SELECT result_id" + last) + ",";
+        assertThat(Generations.of(KeeperFaultsTest.number(ledger, "SELECT id" + last)))
+                .isEqualTo(2);
+        String result = "," + KeeperFaultsTest.number(ledger, "SELECT matching_group" + last) + ","
+                + KeeperFaultsTest.number(ledger, "SELECT result_id" + last) + ",";
         for (String side : List.of("buyer", "seller")) {
-            assertThat(local.ok("requests --results --account " + KeeperFaultsTest.number(ledger, "SELECT " + side + last)))
+            assertThat(local.ok(
+                            "requests --results --account " + KeeperFaultsTest.number(ledger, "SELECT " + side + last)))
                     .anyMatch(row -> row.contains(",fill,") && row.contains(result));
         }
     }

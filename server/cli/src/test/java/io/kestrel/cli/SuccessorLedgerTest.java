@@ -1,14 +1,15 @@
 package io.kestrel.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.config.ClusterEdits;
-import io.kestrel.operations.DurableFiles;
 import io.kestrel.operations.Cluster;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import io.kestrel.operations.DurableFiles;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SuccessorLedgerTest {
     @Test

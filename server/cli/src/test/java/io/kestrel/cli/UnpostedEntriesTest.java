@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalTime;
@@ -58,7 +57,10 @@ class UnpostedEntriesTest {
             List<String> lines = local.ok(statement);
             local.ok("switchover --to standby");
 
-            assertThat(local.ok(statement)).isEqualTo(lines).anyMatch(line -> line.contains("posted")).anyMatch(line -> line.contains("payout"));
+            assertThat(local.ok(statement))
+                    .isEqualTo(lines)
+                    .anyMatch(line -> line.contains("posted"))
+                    .anyMatch(line -> line.contains("payout"));
             local.ok("verify");
 
             // The other site has the first names.

@@ -1,7 +1,5 @@
 package io.kestrel.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.NodeConfig;
@@ -12,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery names the changes that were confirmed while the bus was down. */
 class UnpublishedChangesTest {
@@ -35,29 +35,34 @@ class UnpublishedChangesTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aForcedAdmissionNamesThoseInTheStandbysLedgerAndKeepsTheirRevocations(boolean survivorHasOthers) throws IOException {
+    @ValueSource(booleans = {false, true})
+    void aForcedAdmissionNamesThoseInTheStandbysLedgerAndKeepsTheirRevocations(boolean survivorHasOthers)
+            throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
             Disks disks = new Disks(local, dir);
             local.ok("deposit --account 1 --asset 0 --amount 1000 --id saved");
-            local.awaitStatus("a trim", status -> status.stream("changes-1").filter(now -> now.trimmedId() == now.lastId()).isPresent());
-Path stale = disks.copyOf("oms-1-a");
+            local.awaitStatus(
+                    "a trim",
+                    status -> status.stream("changes-1")
+                            .filter(now -> now.trimmedId() == now.lastId())
+                            .isPresent());
+            Path stale = disks.copyOf("oms-1-a");
             local.ok("stop bus-1-a");
-if (survivorHasOthers) {
-    // Its log ends in changes that nobody else has seen, under the IDs of those that follow.
-    local.ok("stop keeper-standby");
-    Path common = disks.copyOfStopped("oms-1-a");
-    local.ok("start --standby-is-not-promoted oms-1-a");
-    for (int deposit = 0; deposit < 4; deposit++) {
-        local.ok("deposit --account 2 --asset 0 --amount 1 --id other-" + deposit);
-    }
-    stale = disks.copyOfStopped("oms-1-a");
-    local.ok("start keeper-standby");
-    disks.goBackUnnoticed("oms-1-a", common);
-// A later term shows that the other copy is out of date.
-local.ok("stop oms-1-a");
-local.ok("start oms-1-a");
-}
+            if (survivorHasOthers) {
+                // Its log ends in changes that nobody else has seen, under the IDs of those that follow.
+                local.ok("stop keeper-standby");
+                Path common = disks.copyOfStopped("oms-1-a");
+                local.ok("start --standby-is-not-promoted oms-1-a");
+                for (int deposit = 0; deposit < 4; deposit++) {
+                    local.ok("deposit --account 2 --asset 0 --amount 1 --id other-" + deposit);
+                }
+                stale = disks.copyOfStopped("oms-1-a");
+                local.ok("start keeper-standby");
+                disks.goBackUnnoticed("oms-1-a", common);
+                // A later term shows that the other copy is out of date.
+                local.ok("stop oms-1-a");
+                local.ok("start oms-1-a");
+            }
             for (String change : List.of("revoke trade 1 --serial 1", PAYOUT)) {
                 assertThat(Await.until(
                                 TestCluster.PATIENCE, () -> local.run(change).exit() == 0))

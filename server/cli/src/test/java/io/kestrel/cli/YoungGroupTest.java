@@ -49,7 +49,10 @@ class YoungGroupTest {
             local.ok("add-group matching");
             local.ok("verify");
 
-            local.awaitStatus("no note", status -> status.node("oms-1-a").leads() && status.node("oms-1-a").note().isEmpty());
+            local.awaitStatus(
+                    "no note",
+                    status -> status.node("oms-1-a").leads()
+                            && status.node("oms-1-a").note().isEmpty());
         }
     }
 

@@ -95,11 +95,15 @@ final class Interpreter {
         } else if (command instanceof LogCommand.StartEra start) {
             start.published().forEach(this::goOnFrom);
             machine.keepClaims(start.claims());
-machine.startEra(start.era(), timeMs);
+            machine.startEra(start.era(), timeMs);
         } else if (command instanceof LogCommand.GoOnAfter gap) {
             stream = gap.lost().span().orders();
-if (machine.receives(stream)) { goOnAfterQuestions(gap.lost(), timeMs); } else { stream = gap.lost().span().receipts();
-            goOnAfter(gap.lost()); }
+            if (machine.receives(stream)) {
+                goOnAfterQuestions(gap.lost(), timeMs);
+            } else {
+                stream = gap.lost().span().receipts();
+                goOnAfter(gap.lost());
+            }
         } else if (command instanceof LogCommand.StartGeneration start) {
             if (isBlank()) {
                 Position first = Generations.founding(start.generation());
@@ -279,7 +283,8 @@ if (machine.receives(stream)) { goOnAfterQuestions(gap.lost(), timeMs); } else {
     private void goOnAfterQuestions(LostExchange lost, long timeMs) {
         LostExchange.Span span = lost.span();
         PendingOutput receipts = outputs.named(span.receipts());
-        if (receipts.lastId() >= span.receiptsHeldId() && receipts.lastId() < span.receiptsTrimmed().id()) {
+        if (receipts.lastId() >= span.receiptsHeldId()
+                && receipts.lastId() < span.receiptsTrimmed().id()) {
             receipts.skipTo(span.receiptsTrimmed());
             open(span.orders()).passOver(span.ordersTaken());
             machine.goOnAfterQuestions(lost, timeMs);

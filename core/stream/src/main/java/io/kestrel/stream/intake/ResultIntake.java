@@ -46,7 +46,7 @@ public final class ResultIntake {
     /** The group has been found to lack a result of its own after this ID. */
     private long lackingAfterId = -1;
 
-private Position lastStart = Position.START;
+    private Position lastStart = Position.START;
 
     public ResultIntake(
             Platform platform, String stream, int omsGroup, Source source, MachineAdapter adapter, Proposer proposer) {
@@ -84,12 +84,12 @@ private Position lastStart = Position.START;
     public void poll(long nowNs) {
         if (leading && reading == null && platform.nanoTime() - retryNs >= 0) {
             Position tail = adapter.inlet(stream).tail();
-if (Generations.isFounding(tail) && !tail.equals(lastStart)) {
-    // What could not be read has been passed over, and no result may come for long.
-    trouble = "";
-}
-lastStart = tail;
-reading = new Reading(tail);
+            if (Generations.isFounding(tail) && !tail.equals(lastStart)) {
+                // What could not be read has been passed over, and no result may come for long.
+                trouble = "";
+            }
+            lastStart = tail;
+            reading = new Reading(tail);
             source.readAfter(reading.kept, reading);
         }
         if (leading && nowNs - nextCommitNs >= 0) {

@@ -1,11 +1,11 @@
 package io.kestrel.ledger.database;
 
-import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.record.Blocks;
 import io.kestrel.ledger.record.Export;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
+import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Position;
 import java.io.IOException;
@@ -55,7 +55,9 @@ public final class Backfill implements AutoCloseable {
             Piece own = tables.in(stream, posted -> posted.read(fromId));
             Piece next = own instanceof Piece.Held ? own : other.read(stream, fromId);
             if (next instanceof Piece.Missing missing) {
-                skipTo(missing.gap().to(), missing.gap().cause() == Gap.Cause.RESTORE ? Gap.Cause.RESTORE : Gap.Cause.UNPROVED);
+                skipTo(
+                        missing.gap().to(),
+                        missing.gap().cause() == Gap.Cause.RESTORE ? Gap.Cause.RESTORE : Gap.Cause.UNPROVED);
                 id = missing.gap().to().id();
             } else if (next instanceof Piece.Held held
                     && !(own instanceof Piece.End && !held.block().after().equals(cursor()))) {
@@ -104,7 +106,9 @@ public final class Backfill implements AutoCloseable {
                 id = held.block().last().id();
             } else if (stored instanceof Piece.Missing missing) {
                 // Statements have been given without those rows.
-id = missing.gap().cause() == Gap.Cause.UNPROVED ? missing.gap().to().id() : tables.in(stream, posted -> posted.replace(missing.gap(), rest));
+                id = missing.gap().cause() == Gap.Cause.UNPROVED
+                        ? missing.gap().to().id()
+                        : tables.in(stream, posted -> posted.replace(missing.gap(), rest));
             } else {
                 require(tables.in(stream, posted -> posted.post(List.of(rest))), rest.after());
                 return;

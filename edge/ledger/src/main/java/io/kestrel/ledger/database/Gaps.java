@@ -1,11 +1,11 @@
 package io.kestrel.ledger.database;
 
-import java.util.Locale;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.protocol.Position;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Locale;
 
 /** One stream's stored gaps. */
 record Gaps(Connection connection, String table, int omsGroup) {
@@ -69,7 +69,11 @@ record Gaps(Connection connection, String table, int omsGroup) {
                 row -> new Gap(
                         Sql.position(row, 1),
                         Sql.position(row, 3),
-                        switch (String.valueOf(row.getString(5))) { case "restore" -> Gap.Cause.RESTORE; case "unproved" -> Gap.Cause.UNPROVED; default -> Gap.Cause.LOST; }),
+                        switch (String.valueOf(row.getString(5))) {
+                            case "restore" -> Gap.Cause.RESTORE;
+                            case "unproved" -> Gap.Cause.UNPROVED;
+                            default -> Gap.Cause.LOST;
+                        }),
                 omsGroup);
     }
 }

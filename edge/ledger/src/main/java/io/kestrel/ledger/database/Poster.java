@@ -161,7 +161,8 @@ public final class Poster implements AutoCloseable {
         try {
             Piece next = peers.read(stream, cursor.id());
             return next instanceof Piece.Held
-                    || (next instanceof Piece.Missing missing && missing.gap().cause().isRestore());
+                    || (next instanceof Piece.Missing missing
+                            && missing.gap().cause().isRestore());
         } catch (KestrelException away) {
             return false;
         }

@@ -53,8 +53,10 @@ public final class Copies implements RecordSource {
             return new Piece.End(lastId, String.join("; ", failures));
         }
         Gap shortest = Collections.min(
-                gaps, Comparator.comparingLong((Gap gap) -> gap.to().id()).thenComparing(gap -> gap.cause() != Gap.Cause.UNPROVED).thenComparing(Gap::cause));
+                gaps,
+                Comparator.comparingLong((Gap gap) -> gap.to().id())
+                        .thenComparing(gap -> gap.cause() != Gap.Cause.UNPROVED)
+                        .thenComparing(Gap::cause));
         return new Piece.Missing(shortest, String.join("; ", failures), inAll.contains(shortest));
-
     }
 }

@@ -17,7 +17,9 @@ public record Gap(Position from, Position to, Cause cause) {
         /** As {@link #RESTORE}, but a lost ledger may have had them, and given a statement with them. No backup fills such a gap. */
         UNPROVED;
 
-        public boolean isRestore() { return this == RESTORE || this == UNPROVED; }
+        public boolean isRestore() {
+            return this == RESTORE || this == UNPROVED;
+        }
     }
 
     /** Whether it leads to a new generation's IDs. Nobody knows how many of those before were ever used. */

@@ -100,7 +100,7 @@ final class Replay {
     private @Nullable PeriodAccounts opening;
     private boolean marked;
     private boolean metGap;
-private boolean metUnproved;
+    private boolean metUnproved;
     private @Nullable Lack lack;
     private @Nullable Lack lackBeforeOpening;
 
@@ -341,10 +341,12 @@ private boolean metUnproved;
         if (starting != null) {
             makerFills.forEach(fills -> settleWhile(fills, starting::follows));
             visitor.beforeOpening(starting);
-if (metUnproved && lack == null) {
-    lack = new Lack("the record may lack entries that oms-" + outline.group + " applied before it was restored at "
-        + Instant.ofEpochMilli(change.timeMs()) + ", since ledgers were lost too", false);
-}
+            if (metUnproved && lack == null) {
+                lack = new Lack(
+                        "the record may lack entries that oms-" + outline.group + " applied before it was restored at "
+                                + Instant.ofEpochMilli(change.timeMs()) + ", since ledgers were lost too",
+                        false);
+            }
         }
         visitor.onTime(change.timeMs());
         if (starting != null) {
@@ -368,7 +370,7 @@ if (metUnproved && lack == null) {
         opening = new PeriodAccounts(period, visitor::onEntry);
         marked = false;
         metGap = false;
-metUnproved = false;
+        metUnproved = false;
         if (period.lacksPast && lack == null) {
             // An empty ledger cannot tell a restore's jump from the start of a group that was added after one.
             lack = new Lack(
@@ -501,7 +503,7 @@ metUnproved = false;
             visitor.onDoubt();
             metGap = true;
             Gap gap = missing.gap();
-metUnproved |= gap.cause() == Gap.Cause.UNPROVED && gap.to().id() > openedAfter(stream);
+            metUnproved |= gap.cause() == Gap.Cause.UNPROVED && gap.to().id() > openedAfter(stream);
             if (lack != null && lack.fillable) {
                 return;
             }

@@ -1,9 +1,5 @@
 package io.kestrel.oms.funds;
 
-import io.kestrel.protocol.OmsReply;
-import io.kestrel.protocol.Position;
-import org.agrona.concurrent.UnsafeBuffer;
-import io.kestrel.protocol.Checksum;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
@@ -14,9 +10,12 @@ import io.kestrel.oms.tables.ResendWindows;
 import io.kestrel.oms.tables.SentRequests;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Checksum;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NoOtherCase;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OrderEvent;
+import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.machine.Notice;
@@ -27,6 +26,7 @@ import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
 import io.kestrel.state.Prefetcher;
 import java.util.function.ObjLongConsumer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Answers requests when the matching groups' receipts for them come back. */
 public final class Receipts {
@@ -61,8 +61,8 @@ public final class Receipts {
 
     // Of the receipt that is being applied.
     private int matchingGroup;
-private long id;
-private int startByte;
+    private long id;
+    private int startByte;
     private long nextSequence;
     private int unanswered;
     private long timeMs;
@@ -99,7 +99,8 @@ private int startByte;
 
     /** {@code lastId} is that of the group's last receipt. */
     public OmsReply.ReceiptsAfter describeAfter(int group, Position held, long lastId) {
-        return new OmsReply.ReceiptsAfter(lastId, matching.idleReceipts.follow(group, held, lastId), matching.answeredId(group), through(group));
+        return new OmsReply.ReceiptsAfter(
+                lastId, matching.idleReceipts.follow(group, held, lastId), matching.answeredId(group), through(group));
     }
 
     /** For lost receipts, which answered no request. */
@@ -122,9 +123,9 @@ private int startByte;
     public void onBlock(int group, Block receipts, long loggedMs) {
         entryTimeMs = loggedMs;
         matchingGroup = group;
-id = receipts.after().id();
-checksum = receipts.after().checksum();
-summedBytes = 0;
+        id = receipts.after().id();
+        checksum = receipts.after().checksum();
+        summedBytes = 0;
         block.copy(receipts.messages());
         messages = block.reader(0, block.length());
         resume();
@@ -139,7 +140,12 @@ summedBytes = 0;
         for (int done = 0; done < SLICE_REQUESTS && isPaused(); ) {
             if (unanswered > 0) {
                 done += answerRun();
-            } else { startByte = block.length() - messages.remaining(); if (messages.nextMessage(message)) { id++; begin(Receipt.read(message)); }
+            } else {
+                startByte = block.length() - messages.remaining();
+                if (messages.nextMessage(message)) {
+                    id++;
+                    begin(Receipt.read(message));
+                }
             }
         }
     }
@@ -157,7 +163,9 @@ summedBytes = 0;
                 matching.states.onPassedOver(matchingGroup, receipt.count());
             } else if (receipt.count() == 0 && state.venue.hasRules5()) {
                 onNotice(Notice.CODEC.read(message));
-            } else if (matching.idleReceipts.areQuestions(matchingGroup, receipt.count())) { noteIdle(); }
+            } else if (matching.idleReceipts.areQuestions(matchingGroup, receipt.count())) {
+                noteIdle();
+            }
         }
     }
 
@@ -170,7 +178,11 @@ summedBytes = 0;
     }
 
     private void onNotice(Notice notice) {
-        if ((notice instanceof Notice.State plain && plain.calls().isEmpty()) || notice instanceof Notice.Time || notice instanceof Notice.QuestionsLost) { noteIdle(); }
+        if ((notice instanceof Notice.State plain && plain.calls().isEmpty())
+                || notice instanceof Notice.Time
+                || notice instanceof Notice.QuestionsLost) {
+            noteIdle();
+        }
         if (notice instanceof Notice.State told) {
             if (state.venue.hasRules6()) {
                 told.settings().forEach(latest -> settings.accept(latest, entryTimeMs));
@@ -188,8 +200,9 @@ summedBytes = 0;
             busts.accept(step, entryTimeMs);
         } else if (notice instanceof Notice.Triggered stop) {
             onTriggered(stop);
-        } else if (notice instanceof Notice.QuestionsLost) { matching.onQuestionsLost(matchingGroup);
-} else if (notice instanceof Notice.Started) {
+        } else if (notice instanceof Notice.QuestionsLost) {
+            matching.onQuestionsLost(matchingGroup);
+        } else if (notice instanceof Notice.Started) {
             matching.handOver(matchingGroup);
         } else if (notice instanceof Notice.Time time) {
             if (time.overestimated()) {

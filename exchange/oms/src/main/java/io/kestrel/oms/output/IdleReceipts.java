@@ -1,12 +1,12 @@
 package io.kestrel.oms.output;
 
-import io.kestrel.protocol.Position;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.SentRequests;
 import io.kestrel.protocol.Instrument;
-import io.kestrel.state.Table;
-import io.kestrel.state.Memory;
+import io.kestrel.protocol.Position;
 import io.kestrel.state.LongArray;
+import io.kestrel.state.Memory;
+import io.kestrel.state.Table;
 
 /**
  * Remembers each matching group's latest run of receipts that a survivor of that group can do without. They answer only questions, which
@@ -66,6 +66,7 @@ public final class IdleReceipts {
         return held.id() < lastId
                 && receiptIds.cover(group, held.id(), lastId)
                 && lastId - held.id() <= MOST_RECEIPTS
-                && checksums.get(checksums.find(group, (held.id() + 1) % MOST_RECEIPTS), CHECKSUM_BEFORE) == held.checksum();
+                && checksums.get(checksums.find(group, (held.id() + 1) % MOST_RECEIPTS), CHECKSUM_BEFORE)
+                        == held.checksum();
     }
 }

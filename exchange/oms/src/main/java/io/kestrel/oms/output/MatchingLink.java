@@ -44,7 +44,7 @@ public final class MatchingLink {
     public final SettingsPublisher settings;
     public final Protection protection;
     public final RollCalls rolls;
-public final IdleReceipts idleReceipts;
+    public final IdleReceipts idleReceipts;
 
     private final int omsGroup;
     private final OmsState state;
@@ -86,7 +86,7 @@ public final IdleReceipts idleReceipts;
         rules = state.sinceRules5.array(Instrument.MAX_MATCHING_GROUP + 1);
         clocks = new MatchingClocks(state);
         rolls = new RollCalls(omsGroup, state, states);
-idleReceipts = new IdleReceipts(state);
+        idleReceipts = new IdleReceipts(state);
     }
 
     /** Whether both this group and that one are known to have started the fifth rules, so that it can read a prefix. */
@@ -220,7 +220,9 @@ idleReceipts = new IdleReceipts(state);
         Directive.CODEC.write(directive, outbox.begin(), state.venue.rulesVersion());
         outbox.end();
         state.sent.add(group, Pool.NONE, 0);
-if (state.venue.hasRules6() && directive instanceof Directive.Restrict wish && wish.onlyAsks()) { idleReceipts.onQuestion(group); }
+        if (state.venue.hasRules6() && directive instanceof Directive.Restrict wish && wish.onlyAsks()) {
+            idleReceipts.onQuestion(group);
+        }
     }
 
     /** A survivor of that group lacks questions, and so their settings, and perhaps has not answered the last. */
@@ -246,7 +248,9 @@ if (state.venue.hasRules6() && directive instanceof Directive.Restrict wish && w
 
     /** How far a group's receipts have acknowledged its orders stream. A query must make no stream. */
     public long answeredId(int group) {
-        return state.sent.lastAnswered(group) == 0 ? 0 : outboxes.named(Streams.orders(omsGroup, group)).lastId() - state.sent.waiting(group);
+        return state.sent.lastAnswered(group) == 0
+                ? 0
+                : outboxes.named(Streams.orders(omsGroup, group)).lastId() - state.sent.waiting(group);
     }
 
     /** Makes sure that there is an orders stream for each matching group that has an instrument. */

@@ -1,6 +1,5 @@
 package io.kestrel.oms.sessions;
 
-import java.util.List;
 import io.kestrel.oms.memory.ShortTable;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.runs.Incoming;
@@ -17,6 +16,7 @@ import io.kestrel.protocol.Submission;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
 import java.util.OptionalInt;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -217,7 +217,10 @@ public final class BrokerLogins {
 
     /** The keys whose claims are in force. */
     public List<Identity> claimants() {
-        return claims.rows().mapToObj(claim -> keyOf(claims, claim)).filter(key -> !revocations.contains(key)).toList();
+        return claims.rows()
+                .mapToObj(claim -> keyOf(claims, claim))
+                .filter(key -> !revocations.contains(key))
+                .toList();
     }
 
     private Outcome judge(Submission login, int row) {
@@ -259,7 +262,8 @@ public final class BrokerLogins {
     }
 
     /** Earlier rules published no claim, and the backup that was taken for the upgrade may lack some. */
-    public void startRules6(long timeMs) { claimants().forEach(key -> publish(key, timeMs));
+    public void startRules6(long timeMs) {
+        claimants().forEach(key -> publish(key, timeMs));
     }
 
     /** A claim takes rights away, so a recovery must see it as it sees a revocation. */

@@ -208,7 +208,8 @@ class BrokerLoginsTest {
         }
 
         assertThat(TestStream.decode(oms.stream("changes-1").all(), Change.CODEC::read))
-                .filteredOn(change -> change.event() instanceof Change.Operated done && done.action().equals(BrokerClaim.actionOf(BROKER)))
+                .filteredOn(change -> change.event() instanceof Change.Operated done
+                        && done.action().equals(BrokerClaim.actionOf(BROKER)))
                 .hasSize(1);
 
         assertThat(oms.query(new OmsCall.GetAuditTrail(0), OmsReply.AuditTrail.class)

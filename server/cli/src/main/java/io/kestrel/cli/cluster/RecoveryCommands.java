@@ -38,7 +38,9 @@ public final class RecoveryCommands {
 
     /** A command that runs while order management may be away. */
     abstract static class RecoveryCommand extends ClusterCommand {
-        @Option(names = "--without-standby", description = "The standby site is lost too. Give up whatever only its ledger has.")
+        @Option(
+                names = "--without-standby",
+                description = "The standby site is lost too. Give up whatever only its ledger has.")
         boolean withoutStandby;
 
         abstract void recover(Cluster cluster) throws IOException;
@@ -130,8 +132,13 @@ public final class RecoveryCommands {
 
         @Override
         void recover(Cluster cluster) throws IOException {
-            boolean chooses = planOut != null || acceptLoss || busLost || leastGeneration != 0 || missingFolder != null || withoutStandby;
- if (recordOnly && (chooses || planIn != null)) {
+            boolean chooses = planOut != null
+                    || acceptLoss
+                    || busLost
+                    || leastGeneration != 0
+                    || missingFolder != null
+                    || withoutStandby;
+            if (recordOnly && (chooses || planIn != null)) {
                 throw new IllegalArgumentException("--record-only takes only --from");
             }
             if (planIn != null && chooses) {

@@ -1,11 +1,10 @@
 package io.kestrel.cli.process;
 
-import io.kestrel.operations.Cluster;
-import io.kestrel.ledger.RowsDesk;
 import io.kestrel.client.Connections;
 import io.kestrel.client.RevokedKeys;
-import io.kestrel.config.ClusterFile;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.RowsDesk;
+import io.kestrel.operations.Cluster;
 import io.kestrel.operations.recovery.SiteFolders;
 import io.kestrel.operations.standby.Keeper;
 import io.kestrel.operations.standby.KeeperFolder;
@@ -20,9 +19,9 @@ final class KeeperProcess {
 
     static void run(NodeStart start) throws IOException {
         // In a switchover it runs as before the move, so the file is read afresh.
-try (FileDisk disk = FileDisk.lock(start.node().dataDir()); Cluster filed = start.cluster().reopen()) {
-            new KeeperFolder(start.node())
-                    .requireNeeded(filed.config().sites());
+        try (FileDisk disk = FileDisk.lock(start.node().dataDir());
+                Cluster filed = start.cluster().reopen()) {
+            new KeeperFolder(start.node()).requireNeeded(filed.config().sites());
             NodeConfig ledger = Keeper.ledgerAmong(start.config().sites().waiting());
             new SiteFolders(filed).prepare(ledger);
             keep(start, disk, ledger);
@@ -50,7 +49,11 @@ try (FileDisk disk = FileDisk.lock(start.node().dataDir()); Cluster filed = star
                                     Metric.ALARM,
                                     "record_damaged",
                                     !keeper.status().alarms().isEmpty()));
-            start.answerWith(NodeConfig.KEEPER, keeper::status, revoked, status -> new RowsDesk(loop, keeper::readRows, revoked::contains, status));
+            start.answerWith(
+                    NodeConfig.KEEPER,
+                    keeper::status,
+                    revoked,
+                    status -> new RowsDesk(loop, keeper::readRows, revoked::contains, status));
             start.serve(revoked);
         }
     }

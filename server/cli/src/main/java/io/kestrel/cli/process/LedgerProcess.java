@@ -1,6 +1,5 @@
 package io.kestrel.cli.process;
 
-import io.kestrel.operations.site.RecordHandover;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Connections;
 import io.kestrel.client.RevokedKeys;
@@ -8,6 +7,7 @@ import io.kestrel.config.Sites;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.site.FarLedgerWatch;
+import io.kestrel.operations.site.RecordHandover;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.disk.FileDisk;
 import java.io.IOException;
@@ -26,8 +26,10 @@ final class LedgerProcess {
                 Connections connections =
                         new Connections(start.key(), cluster.secrets().nodeTls(start.node()));
                 Bus bus = cluster.busOver(connections)) {
-            if (!isLeaving) { new RecordHandover(cluster).requireMayPost(start.node(), bus); }
-Sites sites = start.config().sites();
+            if (!isLeaving) {
+                new RecordHandover(cluster).requireMayPost(start.node(), bus);
+            }
+            Sites sites = start.config().sites();
             ToLongFunction<String> releaseLimit = isLeaving
                     ? new FarLedgerWatch(
                             connections.node(sites.keeperAt(sites.standby()).member()))::recordedId

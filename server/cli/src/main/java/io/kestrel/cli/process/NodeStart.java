@@ -1,7 +1,5 @@
 package io.kestrel.cli.process;
 
-import java.util.function.UnaryOperator;
-import io.kestrel.platform.Link;
 import io.kestrel.client.RevokedKeys;
 import io.kestrel.client.Vouchers;
 import io.kestrel.config.ClusterConfig;
@@ -23,6 +21,7 @@ import io.kestrel.operations.site.StandbyStatus;
 import io.kestrel.platform.Credentials;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.Worker;
 import io.kestrel.platform.real.EventLoop;
@@ -42,6 +41,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** What every kind of node starts with: its first loop, its key, a watch on the cluster's file, its probes and its warm-up. */
@@ -167,10 +167,11 @@ record NodeStart(
 
     /** For a node that takes nothing else at its address. */
     void answerStatus(String kind, Supplier<String> trouble, RevokedKeys revoked) {
-        answerWith(kind, () -> StatusDesk.serving(node.name(), trouble.get(), List.of()), revoked, desk -> desk); }
+        answerWith(kind, () -> StatusDesk.serving(node.name(), trouble.get(), List.of()), revoked, desk -> desk);
+    }
 
     /** {@code front} may put a listener before the one that gives the status. */
-void answerWith(String kind, Supplier<NodeStatus> status, RevokedKeys revoked, UnaryOperator<Link.Listener> front) {
+    void answerWith(String kind, Supplier<NodeStatus> status, RevokedKeys revoked, UnaryOperator<Link.Listener> front) {
         var desk = new StatusDesk(loop, kind, status, revoked::contains, revoked::isCurrent);
         loop.call(() -> {
             loop.network().listen(node.listening(), TraderMessage.MAX_FRAME_BYTES, front.apply(desk));

@@ -37,7 +37,8 @@ public final class Preparation {
             List<NodeStatus.Input> published,
             List<Identity> publishedBy,
             List<LogCommand.Revoke> revocations,
-            @Since(6) List<LostExchange> exchanges, @Since(6) List<Identity> claims) {}
+            @Since(6) List<LostExchange> exchanges,
+            @Since(6) List<Identity> claims) {}
 
     private static final Envelope<Stored> ENVELOPE = new Envelope<>(Stored.class);
 
@@ -67,7 +68,10 @@ public final class Preparation {
 
     /** A node without a leader takes the parts from a key whose revocation it has missed. {@code revoked} may be costly. */
     void dropWhatIsFrom(Supplier<Set<Identity>> revoked) {
-        if (stored.published.isEmpty() && stored.revocations.isEmpty() && stored.exchanges.isEmpty() && stored.claims.isEmpty()) {
+        if (stored.published.isEmpty()
+                && stored.revocations.isEmpty()
+                && stored.exchanges.isEmpty()
+                && stored.claims.isEmpty()) {
             return;
         }
         Set<Identity> keys = revoked.get();
@@ -79,7 +83,8 @@ public final class Preparation {
                 stored.revocations.stream()
                         .filter(revoke -> !keys.contains(revoke.by()))
                         .toList(),
-                untrusted ? List.of() : stored.exchanges, untrusted ? List.of() : stored.claims);
+                untrusted ? List.of() : stored.exchanges,
+                untrusted ? List.of() : stored.claims);
     }
 
     /** The tails from which the group's output goes on, if it is behind them. */
@@ -91,15 +96,25 @@ public final class Preparation {
         return stored.exchanges;
     }
 
-    List<Identity> claims() { return stored.claims; }
+    List<Identity> claims() {
+        return stored.claims;
+    }
 
-List<LogCommand.Revoke> revocations() {
+    List<LogCommand.Revoke> revocations() {
         return stored.revocations;
     }
 
     /** The first part, which only order management may need. */
     public void goOnFrom(Identity by, NodeMessage.GoOnFrom given, Runnable durable) {
-        store(new Stored(stored.term, given.published(), List.of(by), stored.revocations, given.exchanges(), given.claims()), durable);
+        store(
+                new Stored(
+                        stored.term,
+                        given.published(),
+                        List.of(by),
+                        stored.revocations,
+                        given.exchanges(),
+                        given.claims()),
+                durable);
     }
 
     /** The last part. An earlier admission may have seen keys that this one has not. */

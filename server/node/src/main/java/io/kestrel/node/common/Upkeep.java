@@ -128,7 +128,9 @@ public final class Upkeep {
             proposer.propose(new LogCommand.StartRules(rules.known()), applied -> {});
         }
         preparation.exchanges().forEach(lost -> proposer.propose(new LogCommand.GoOnAfter(lost), applied -> {}));
-        proposer.propose(new LogCommand.StartEra(Eras.of(replica.term()), preparation.published(), preparation.claims()), applied -> {});
+        proposer.propose(
+                new LogCommand.StartEra(Eras.of(replica.term()), preparation.published(), preparation.claims()),
+                applied -> {});
         preparation.revocations().forEach(this::revokeIfLost);
     }
 

@@ -1,9 +1,9 @@
 package io.kestrel.node.matching;
 
-import io.kestrel.node.common.Upkeep;
 import io.kestrel.matching.MatchingMachine;
 import io.kestrel.node.common.CommonParts;
 import io.kestrel.node.common.Program;
+import io.kestrel.node.common.Upkeep;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.routes.Route;
 import io.kestrel.platform.Scope;
@@ -62,7 +62,9 @@ public final class MatchingProgram implements Program {
 
     private boolean concernsOnlyThisGroup(NodeMessage.GoOnFrom given) {
         return given.published().isEmpty()
-                && given.exchanges().stream().allMatch(lost -> node.adapter().machine().receives(lost.span().orders()));
+                && given.exchanges().stream()
+                        .allMatch(lost ->
+                                node.adapter().machine().receives(lost.span().orders()));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.kestrel.node.oms;
 
-import io.kestrel.protocol.AccountRange;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.LedgerQuorum;
 import io.kestrel.config.NodeConfig;
@@ -17,6 +16,7 @@ import io.kestrel.oms.OmsMachine;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
@@ -105,8 +105,10 @@ public final class OmsProgram implements Program {
             node.feeds().onSubscribe(session, subscribe);
         } else if (message instanceof NodeMessage.GoOnFrom given
                 && given.published().stream().allMatch(tail -> tail.name().equals(Streams.changes(number)))
-                && given.claims().stream().allMatch(key -> key.scope() == Scope.BROKER && AccountRange.ofSubject(key.subject()).isPresent())
-&& given.exchanges().stream()
+                && given.claims().stream()
+                        .allMatch(key -> key.scope() == Scope.BROKER
+                                && AccountRange.ofSubject(key.subject()).isPresent())
+                && given.exchanges().stream()
                         .allMatch(lost -> lost.span()
                                 .isPossibleFor(number, routes.config().groups("matching")))) {
             Runnable done = () -> session.send(new NodeMessage.Reply(given.call(), Upkeep.NOTHING));

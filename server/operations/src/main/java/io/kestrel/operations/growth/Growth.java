@@ -1,6 +1,5 @@
 package io.kestrel.operations.growth;
 
-import io.kestrel.platform.Identity;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -21,6 +20,7 @@ import io.kestrel.operations.setup.Setup;
 import io.kestrel.operations.setup.SmallerShares;
 import io.kestrel.operations.setup.Startup;
 import io.kestrel.platform.Address;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.Release;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
@@ -119,12 +119,17 @@ public final class Growth {
 
     /** Its file may have been deleted, so the venue is asked too, unless it is stopped or the node's site is new. */
     private static int lastSerial(Cluster cluster, NodeConfig node, boolean serves) throws IOException {
-        int filed = cluster.secrets().ownKeys().keyOf(node).map(key -> key.identity().serial()).orElse(0);
+        int filed = cluster.secrets()
+                .ownKeys()
+                .keyOf(node)
+                .map(key -> key.identity().serial())
+                .orElse(0);
         if (!serves || cluster.status().leader("oms-1").isEmpty()) {
             return filed;
         }
         return cluster.venue().groups().get(0).revocations().stream()
-                .filter(key -> key.scope() == OwnKeys.scopeOf(node) && key.subject().equals(node.name()))
+                .filter(key ->
+                        key.scope() == OwnKeys.scopeOf(node) && key.subject().equals(node.name()))
                 .mapToInt(Identity::serial)
                 .reduce(filed, Math::max);
     }
@@ -160,7 +165,9 @@ public final class Growth {
         for (NodeConfig node : nodes) {
             if (!node.needsSecret() && cluster.secrets().hasSecret() && (node.isService() || own.areInUse())) {
                 // A removed node may have had this name, and its key is revoked or still on its host.
-                own.issue(node, 1 + lastSerial(cluster, node, config.sites().serving().equals(sites.get(node))));
+                own.issue(
+                        node,
+                        1 + lastSerial(cluster, node, config.sites().serving().equals(sites.get(node))));
             }
         }
         if (config.usesTls()) {

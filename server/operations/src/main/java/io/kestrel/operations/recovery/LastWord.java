@@ -1,10 +1,8 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.protocol.OmsCall;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.OmsClient;
-import io.kestrel.oms.sessions.BrokerClaim;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
@@ -13,6 +11,7 @@ import io.kestrel.operations.process.NodeProcess;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.Positions;
@@ -117,7 +116,10 @@ final class LastWord {
                 return Optional.of(new Heard(
                         Positions.of(node.status(PATIENCE)),
                         revoked,
-                        inFull ? oms.query(new OmsCall.GetClaims(), OmsReply.Claims.class).keys() : List.of(),
+                        inFull
+                                ? oms.query(new OmsCall.GetClaims(), OmsReply.Claims.class)
+                                        .keys()
+                                : List.of(),
                         inFull ? refusals(group, oms, node) : LostRefusals.Found.NOTHING));
             }
         } catch (KestrelException ignored) {
@@ -126,14 +128,14 @@ final class LastWord {
         return Optional.empty();
     }
 
-    
-
     /** A failure here must not cost the revocations that were heard. */
     private LostRefusals.Found refusals(String group, OmsClient oms, NodeClient leader) throws IOException {
-        
+
         try {
             var lost = new LostRefusals(backup, group);
-            return cluster.config().generation() == backup.manifest().generation() && backup.manifest().groups().contains(group) ? lost.find(oms, leader)
+            return cluster.config().generation() == backup.manifest().generation()
+                            && backup.manifest().groups().contains(group)
+                    ? lost.find(oms, leader)
                     : lost.findSinceARestore(oms);
         } catch (KestrelException e) {
             return new LostRefusals.Found(

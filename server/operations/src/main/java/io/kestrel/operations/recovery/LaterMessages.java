@@ -1,9 +1,9 @@
 package io.kestrel.operations.recovery;
 
-import java.util.function.Consumer;
 import io.kestrel.protocol.Block;
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Something that has outlived a backup or a survivor, and may hold what those lack. */
 interface LaterMessages {

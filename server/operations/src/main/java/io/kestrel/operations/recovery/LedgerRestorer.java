@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 /** Gives this machine's stopped ledgers whatever a backup has of the record and they lack. No row is taken away. */
 public final class LedgerRestorer {
     private final Cluster cluster;
-private final ClusterConfig config;
+    private final ClusterConfig config;
     private final Backup backup;
     private final Consumer<String> report;
     private final List<NodeConfig> stopped = new ArrayList<>();
@@ -34,7 +34,7 @@ private final ClusterConfig config;
     public LedgerRestorer(Cluster cluster, Backup backup, Consumer<String> report) throws IOException {
         backup.requireOf(cluster.config());
         this.cluster = cluster;
-this.config = cluster.config();
+        this.config = cluster.config();
         this.backup = backup;
         this.report = report;
         for (NodeProcess process : cluster.localProcesses()) {
@@ -86,7 +86,7 @@ this.config = cluster.config();
                         + ", which the restored balances lack");
             }
             database.excuse(new Gap(saved.last(), plan.startOf(stream), Gap.Cause.UNPROVED));
-database.skipTo(plan.startOf(stream), plan.recordUnproved() ? Gap.Cause.UNPROVED : Gap.Cause.RESTORE);
+            database.skipTo(plan.startOf(stream), plan.recordUnproved() ? Gap.Cause.UNPROVED : Gap.Cause.RESTORE);
         });
     }
 

@@ -28,7 +28,7 @@ final class Loss {
     private final Wiring wiring;
     private final Backup backup;
     private final Remains remains;
-private final StandbyLedger standby;
+    private final StandbyLedger standby;
     private final List<String> lines = new ArrayList<>();
     private final Set<Identity> revoked = new LinkedHashSet<>();
     private final Set<Identity> claims = new LinkedHashSet<>();
@@ -37,7 +37,7 @@ private final StandbyLedger standby;
     private final Map<String, Set<LostChanges.Entry>> published = new HashMap<>();
 
     Loss(Cluster cluster, Backup backup, Remains remains, StandbyLedger standby) {
-this.standby = standby;
+        this.standby = standby;
         this.cluster = cluster;
         this.wiring = new Wiring(cluster.config());
         this.backup = backup;
@@ -77,7 +77,7 @@ this.standby = standby;
         if (Streams.kind(stream).equals("changes")) {
             addChanges(stream, savedId, postedId);
         }
-addTradesAtStandby(stream, Math.max(savedId, postedId));
+        addTradesAtStandby(stream, Math.max(savedId, postedId));
     }
 
     /** Returns where the stream ends on the bus. */
@@ -95,7 +95,7 @@ addTradesAtStandby(stream, Math.max(savedId, postedId));
             add(stream + ": " + Wiring.range(saved.id(), tail.id()) + describeHolders(bus, saved.id()));
         }
         addTradesAtStandby(stream, Math.max(tail.id(), knownId));
-if (tail.id() < knownId) {
+        if (tail.id() < knownId) {
             add(stream + ": whatever followed ID " + saved.id() + ". Nothing proves how much, because the bus has lost "
                     + Wiring.range(tail.id(), knownId));
         } else if (tail.id() == saved.id() && !tail.equals(saved)) {

@@ -1,8 +1,6 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.config.Sites;
 import io.kestrel.oms.sessions.BrokerClaim;
-import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Reader;
@@ -43,8 +41,6 @@ final class LostChanges {
         }
         unread.forEach(range -> lines.add(stream + ": " + range + ", which neither the bus nor a ledger can supply"));
     }
-
-    
 
     /** A line for each transfer, revocation and other change, and for each part that nobody can supply. */
     List<String> lines() {

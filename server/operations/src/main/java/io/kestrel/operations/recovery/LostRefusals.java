@@ -1,12 +1,12 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.oms.sessions.BrokerClaim;
-import io.kestrel.platform.Identity;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.OmsClient;
 import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.oms.OmsMachine;
+import io.kestrel.oms.sessions.BrokerClaim;
 import io.kestrel.platform.Disk;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.real.disk.FileDisk;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
@@ -35,22 +35,24 @@ record LostRefusals(Backup backup, String group) {
 
     private record Saved(List<OmsReply.AuditEntry> history, List<Identity> claims) {}
 
-/** The group must be in the backup's generation, and at the end of its log. */
+    /** The group must be in the backup's generation, and at the end of its log. */
     Found find(OmsClient oms, NodeClient leader) throws IOException {
         List<String> lines = new ArrayList<>();
         Saved saved = saved();
-long savedNumber = lastNumber(saved.history);
+        long savedNumber = lastNumber(saved.history);
         List<OmsReply.AuditEntry> later =
                 entriesAfter(savedNumber, query -> oms.query(query, OmsReply.AuditTrail.class));
         if (!later.isEmpty()) {
             lines.add(group + ": entries " + (savedNumber + 1) + " to " + lastNumber(later) + " of its history");
         }
         // Before the sixth rules, a claim is in no history.
-oms.query(new OmsCall.GetClaims(), OmsReply.Claims.class).keys().stream()
- .filter(key -> !saved.claims.contains(key)).map(BrokerClaim::actionOf)
- .filter(action -> later.stream().noneMatch(entry -> entry.action().equals(action)))
- .forEach(action -> lines.add(group + ": " + action));
-addRequests(leader, lines);
+        oms.query(new OmsCall.GetClaims(), OmsReply.Claims.class).keys().stream()
+                .filter(key -> !saved.claims.contains(key))
+                .map(BrokerClaim::actionOf)
+                .filter(action ->
+                        later.stream().noneMatch(entry -> entry.action().equals(action)))
+                .forEach(action -> lines.add(group + ": " + action));
+        addRequests(leader, lines);
         return new Found(lines, later);
     }
 
@@ -90,7 +92,9 @@ addRequests(leader, lines);
 
     /** Only the state itself has this, so it is loaded, which takes as much memory as one of the group's nodes. */
     private Saved saved() throws IOException {
-if (!backup.manifest().groups().contains(group)) { return new Saved(List.of(), List.of()); }
+        if (!backup.manifest().groups().contains(group)) {
+            return new Saved(List.of(), List.of());
+        }
         OmsMachine saved = new OmsMachine(Streams.source(group), stream -> new MemoryOutbox());
         try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), group))) {
             InputStream image = Transplant.imageIn(snapshot);
@@ -99,7 +103,9 @@ if (!backup.manifest().groups().contains(group)) { return new Saved(List.of(), L
             saved.restore(image);
         }
         Function<OmsCall, OmsReply> ask = query -> OmsReply.CODEC.decode(saved.onQuery(OmsCall.CODEC.encode(query)));
-return new Saved(entriesAfter(0, query -> (OmsReply.AuditTrail) ask.apply(query)), ((OmsReply.Claims) ask.apply(new OmsCall.GetClaims())).keys());
+        return new Saved(
+                entriesAfter(0, query -> (OmsReply.AuditTrail) ask.apply(query)),
+                ((OmsReply.Claims) ask.apply(new OmsCall.GetClaims())).keys());
     }
 
     private static List<OmsReply.AuditEntry> entriesAfter(

@@ -32,7 +32,9 @@ public record Plan(
         @Since(4) long timeMs,
         @Since(4) List<Tail> busTails,
         @Since(4) List<Folder> folders,
-        @Since(6) List<Identity> claims, @Since(6) boolean readsStandby, @Since(6) boolean recordUnproved) {
+        @Since(6) List<Identity> claims,
+        @Since(6) boolean readsStandby,
+        @Since(6) boolean recordUnproved) {
     /** A node's data folder, with a number that changes whenever the node starts. */
     public record Folder(String node, long runs) {}
 

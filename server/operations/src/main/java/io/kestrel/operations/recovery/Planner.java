@@ -75,7 +75,9 @@ public final class Planner {
         }
     }
 
-    private Plan withTheBus(Choices choices, GenerationSearch generations, Map<String, LastWord.Heard> heard, StandbyLedger standby) throws IOException {
+    private Plan withTheBus(
+            Choices choices, GenerationSearch generations, Map<String, LastWord.Heard> heard, StandbyLedger standby)
+            throws IOException {
         Remains remains = new Remains(cluster, false);
         Loss loss = new Loss(cluster, backup, remains, standby);
         awaitLedgers(loss);
@@ -94,7 +96,14 @@ public final class Planner {
         for (String group : new Wiring(cluster.config()).ofKind("oms")) {
             loss.compare(group, heard.get(group), tails);
         }
-        Plan plan = decide(choices, generations, loss, false, tails, busTails, new RecordProof(cluster, backup, remains, standby).holds(heard, tails));
+        Plan plan = decide(
+                choices,
+                generations,
+                loss,
+                false,
+                tails,
+                busTails,
+                new RecordProof(cluster, backup, remains, standby).holds(heard, tails));
         if (plan.losesData()) {
             saveUnconsumed(remains, Restorer.asideOf(cluster, plan).resolve("bus"));
         }
@@ -107,18 +116,26 @@ public final class Planner {
         Remains remains = new Remains(cluster, true);
         Map<String, LastWord.Heard> heard = new LastWord(cluster, backup, true).hear();
         try (StandbyLedger standby = StandbyLedger.open(cluster, choices.readsStandby())) {
-        Loss loss = new Loss(cluster, backup, remains, standby);
-        for (String stream : cluster.config().publishedStreams()) {
-            long postedId = remains.postedId(stream);
-            generations.onId(Math.max(postedId, standby.lastId(stream)));
-            loss.compareWithoutBus(stream, postedId);
-            saveMissing(remains, standby, stream, postedId, choices.missingFolder());
+            Loss loss = new Loss(cluster, backup, remains, standby);
+            for (String stream : cluster.config().publishedStreams()) {
+                long postedId = remains.postedId(stream);
+                generations.onId(Math.max(postedId, standby.lastId(stream)));
+                loss.compareWithoutBus(stream, postedId);
+                saveMissing(remains, standby, stream, postedId, choices.missingFolder());
+            }
+            for (String group : new Wiring(cluster.config()).ofKind("oms")) {
+                loss.compare(group, heard.get(group), Map.of());
+            }
+            return decide(
+                    choices,
+                    generations,
+                    loss,
+                    true,
+                    Map.of(),
+                    List.of(),
+                    new RecordProof(cluster, backup, remains, standby).holds(heard, Map.of()));
         }
-        for (String group : new Wiring(cluster.config()).ofKind("oms")) {
-            loss.compare(group, heard.get(group), Map.of());
-        }
-        return decide(choices, generations, loss, true, Map.of(), List.of(), new RecordProof(cluster, backup, remains, standby).holds(heard, Map.of()));
-    }}
+    }
 
     /**
      * The plan of an interrupted restore of this backup, if the choices allow it, it is still current and its generation has
@@ -129,7 +146,8 @@ public final class Planner {
                 .filter(plan -> plan.generation() == cluster.config().generation()
                         && plan.generation() >= choices.generation()
                         && plan.backupTimeMs() == backup.manifest().timeMs()
-                        && plan.busLost() == busLost && (choices.readsStandby() || !plan.readsStandby())
+                        && plan.busLost() == busLost
+                        && (choices.readsStandby() || !plan.readsStandby())
                         && (choices.acceptLoss() || !plan.losesData()))
                 .findFirst();
         if (begun.isPresent()) {
@@ -152,14 +170,21 @@ public final class Planner {
     /** Saves what making this plan would have. Call it once the ledgers are stopped, since one that is starting cannot be read. */
     public void saveMissing(Plan begun, Path folder) throws IOException {
         Remains remains = new Remains(cluster, begun.busLost());
-        try (StandbyLedger standby = StandbyLedger.open(cluster, begun.readsStandby())) { for (String stream : cluster.config().publishedStreams()) { long busId = begun.busLost() ? 0 : describe(stream).tail().id();
-            saveMissing(remains, standby, stream, Math.max(remains.postedId(stream), busId), folder); }
+        try (StandbyLedger standby = StandbyLedger.open(cluster, begun.readsStandby())) {
+            for (String stream : cluster.config().publishedStreams()) {
+                long busId = begun.busLost() ? 0 : describe(stream).tail().id();
+                saveMissing(remains, standby, stream, Math.max(remains.postedId(stream), busId), folder);
+            }
         }
     }
 
     /** {@code remains} reach {@code knownId}, and the standby's ledger may go on from there. */
-    private void saveMissing(Remains remains, StandbyLedger standby, String stream, long knownId, @Nullable Path folder) throws IOException {
-        long savedId = backup.positionsOf(new Wiring(cluster.config()).senderOf(stream)).output(stream).last().id();
+    private void saveMissing(Remains remains, StandbyLedger standby, String stream, long knownId, @Nullable Path folder)
+            throws IOException {
+        long savedId = backup.positionsOf(new Wiring(cluster.config()).senderOf(stream))
+                .output(stream)
+                .last()
+                .id();
         LaterMessages both = (name, afterId, lastId, visitor) -> {
             List<String> unread = new ArrayList<>(remains.read(name, afterId, knownId, visitor));
             unread.addAll(standby.read(name, Math.max(afterId, knownId), lastId, visitor));
@@ -209,7 +234,9 @@ public final class Planner {
             Loss loss,
             boolean busLost,
             Map<String, Position> tails,
-            List<Plan.Tail> busTails, boolean recordProved) throws IOException {
+            List<Plan.Tail> busTails,
+            boolean recordProved)
+            throws IOException {
         if (!loss.isNothing() && !choices.acceptLoss()) {
             throw new KestrelException("the backup lacks:" + loss.describe()
                     + "\nNothing was changed. To go on without these, add --accept-data-loss.");
@@ -237,7 +264,9 @@ public final class Planner {
                 System.currentTimeMillis(),
                 busTails,
                 PlanAge.foldersBefore(cluster, generation),
-                withUnfinished(Plan::claims, loss.claims()), choices.readsStandby() && !loss.isNothing(), !recordProved || unfinishedPlans().stream().anyMatch(Plan::recordUnproved));
+                withUnfinished(Plan::claims, loss.claims()),
+                choices.readsStandby() && !loss.isNothing(),
+                !recordProved || unfinishedPlans().stream().anyMatch(Plan::recordUnproved));
     }
 
     /** The folders that told an unfinished restore of its keys can no longer be run. */

@@ -149,7 +149,19 @@ public final class Promotion {
         List<Plan.Tail> tails = config.publishedStreams().stream()
                 .map(stream -> new Plan.Tail(stream, next))
                 .toList();
-        new Plan(config.id(), timeMs, generation, true, tails, cut.revoked(), timeMs, List.of(), List.of(), List.of(), false, true)
+        new Plan(
+                        config.id(),
+                        timeMs,
+                        generation,
+                        true,
+                        tails,
+                        cut.revoked(),
+                        timeMs,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        false,
+                        true)
                 .write(folder.resolve("plan"));
         writeReport(cut, folder, next);
     }

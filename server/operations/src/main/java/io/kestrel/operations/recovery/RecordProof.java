@@ -1,15 +1,15 @@
 package io.kestrel.operations.recovery;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
-import java.io.IOException;
 import io.kestrel.client.KestrelException;
-import io.kestrel.operations.LedgerRecord;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Ledgers;
-import io.kestrel.protocol.Position;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.LedgerRecord;
+import io.kestrel.protocol.Position;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 
 /** Whether a restore still has all the rows with which a statement can have been given. */
 record RecordProof(Cluster cluster, Backup backup, Remains remains, StandbyLedger standby) {
@@ -17,7 +17,9 @@ record RecordProof(Cluster cluster, Backup backup, Remains remains, StandbyLedge
     boolean holds(Map<String, LastWord.Heard> heard, Map<String, Position> busTails) throws IOException {
         for (String stream : Ledgers.streams(cluster.config())) {
             LastWord.Heard sender = heard.get(senderOf(stream));
-            Position end = sender == null ? busTails.get(stream) : sender.positions().output(stream).last();
+            Position end = sender == null
+                    ? busTails.get(stream)
+                    : sender.positions().output(stream).last();
             if (end == null || Math.max(remains.postedId(stream), standby.lastId(stream)) < end.id()) {
                 return everyLedgerHasOutlivedTheBackup();
             }
@@ -31,7 +33,10 @@ record RecordProof(Cluster cluster, Backup backup, Remains remains, StandbyLedge
         Set<NodeConfig> beyond = new HashSet<>();
         try {
             for (String stream : Ledgers.streams(cluster.config())) {
-                long savedId = backup.positionsOf(senderOf(stream)).output(stream).last().id();
+                long savedId = backup.positionsOf(senderOf(stream))
+                        .output(stream)
+                        .last()
+                        .id();
                 for (NodeConfig ledger : Ledgers.posting(cluster.config(), stream)) {
                     (LedgerRecord.endIn(cluster, ledger, stream).id() > savedId ? beyond : unproved).add(ledger);
                 }

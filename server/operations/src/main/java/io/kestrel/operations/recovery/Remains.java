@@ -45,7 +45,8 @@ record Remains(Cluster cluster, boolean busLost) implements LaterMessages {
         return postedId;
     }
 
-    @Override public List<String> read(String stream, long afterId, long lastId, Consumer<Block> visitor) throws IOException {
+    @Override
+    public List<String> read(String stream, long afterId, long lastId, Consumer<Block> visitor) throws IOException {
         Progress progress = new Progress(afterId, visitor);
         if (afterId < lastId && isRecorded(stream)) {
             try (LedgerRecord record = new LedgerRecord(cluster)) {
@@ -85,7 +86,7 @@ record Remains(Cluster cluster, boolean busLost) implements LaterMessages {
     }
 
     /** Passes blocks on, and notes the ranges between them. */
-static final class Progress implements Consumer<Block> {
+    static final class Progress implements Consumer<Block> {
         private final Consumer<Block> visitor;
         final List<String> passed = new ArrayList<>();
         private long id;

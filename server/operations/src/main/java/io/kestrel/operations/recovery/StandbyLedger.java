@@ -1,25 +1,25 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.operations.Await;
-import io.kestrel.operations.process.Ports;
-import io.kestrel.ledger.LedgerClient;
 import io.kestrel.client.KestrelException;
-import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.config.NodeConfig;
-import io.kestrel.operations.standby.FarRows;
-import io.kestrel.operations.standby.Keeper;
 import io.kestrel.config.Sites;
-import io.kestrel.operations.Cluster;
+import io.kestrel.ledger.LedgerClient;
+import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.ledger.record.Copies;
 import io.kestrel.ledger.record.RecordSource;
-import java.time.Duration;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Consumer;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.process.Ports;
+import io.kestrel.operations.standby.FarRows;
+import io.kestrel.operations.standby.Keeper;
 import io.kestrel.protocol.Block;
-import java.util.List;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The ledger that the standby site's keeper fills. It needs no bus for that, so it may have confirmed changes that nothing else has. */
 final class StandbyLedger implements LaterMessages, AutoCloseable {
@@ -37,7 +37,9 @@ final class StandbyLedger implements LaterMessages, AutoCloseable {
     /** It is empty if there is none, or if it is not {@code wanted}. Otherwise this throws unless it can be read. */
     static StandbyLedger open(Cluster cluster, boolean wanted) throws IOException {
         Sites sites = cluster.config().sites();
-        if (!wanted || !sites.hasStandby() || new SiteFolders(cluster).isOutdated(Keeper.ledgerAmong(sites.waiting()))) {
+        if (!wanted
+                || !sites.hasStandby()
+                || new SiteFolders(cluster).isOutdated(Keeper.ledgerAmong(sites.waiting()))) {
             return new StandbyLedger(new Copies(List.of()), () -> {});
         }
         NodeConfig keeper = sites.keeperAt(sites.standby());

@@ -39,7 +39,7 @@ public final class Survivor {
     private final String name;
     private final String group;
     private final Wiring wiring;
-private final boolean readsStandby;
+    private final boolean readsStandby;
     private final Consumer<String> report;
 
     /** What others hold, by the name to give in a message. */
@@ -53,16 +53,16 @@ private final boolean readsStandby;
     /** The keys that the rest of the cluster knows to be revoked. */
     private final Set<Identity> revoked = new LinkedHashSet<>();
 
-/** The broker keys whose first logons are among the lost changes. */
-private final Set<Identity> claims = new LinkedHashSet<>();
+    /** The broker keys whose first logons are among the lost changes. */
+    private final Set<Identity> claims = new LinkedHashSet<>();
 
     public Survivor(Cluster cluster, String name, Consumer<String> report) {
         this(cluster, name, true, report);
     }
 
     /** {@code readsStandby} is false if a standby site is lost too. */
-public Survivor(Cluster cluster, String name, boolean readsStandby, Consumer<String> report) {
-this.readsStandby = readsStandby;
+    public Survivor(Cluster cluster, String name, boolean readsStandby, Consumer<String> report) {
+        this.readsStandby = readsStandby;
         this.cluster = cluster;
         this.name = name;
         this.group = cluster.config().node(name).group();
@@ -183,9 +183,13 @@ this.readsStandby = readsStandby;
         List<String> lines = new ArrayList<>(lostPublished(stream, own));
         try (StandbyLedger standby = StandbyLedger.open(cluster, readsStandby)) {
             LostChanges later = standby.changesAfter(
-                    stream, givenUp.isEmpty() ? commonId(standby, standby.lastId(stream), stream, own) : givenUp.get(0).tail().id());
+                    stream,
+                    givenUp.isEmpty()
+                            ? commonId(standby, standby.lastId(stream), stream, own)
+                            : givenUp.get(0).tail().id());
             lines.addAll(later.lines());
-            revoked.addAll(later.revoked()); claims.addAll(later.claims());
+            revoked.addAll(later.revoked());
+            claims.addAll(later.claims());
         }
         return lines;
     }
@@ -206,7 +210,8 @@ this.readsStandby = readsStandby;
         long commonId = commonId(remains, givenUp.get(0).tail().id(), stream, own);
         LostChanges lost =
                 new LostChanges(remains, stream, commonId, givenUp.get(0).tail().id());
-        revoked.addAll(lost.revoked()); claims.addAll(lost.claims());
+        revoked.addAll(lost.revoked());
+        claims.addAll(lost.claims());
         if (commonId < heldId && isBusBehind(stream, heldId)) {
             // The member would refill the bus with those before it has gone on from the published tail.
             throw new KestrelException(name + " may have other messages than were published in " + stream + ", "
@@ -219,10 +224,11 @@ this.readsStandby = readsStandby;
     private long commonId(LaterMessages theirs, long theirLastId, String stream, Positions own) throws IOException {
         Positions.Output applied = Positions.of(cluster.node(name).status(CALL)).output(stream);
         if (theirLastId < applied.last().id()) {
-// Nothing can be compared there, so the search starts earlier.
-applied = new Positions.Output(stream, applied.trimmed(), applied.trimmed());
-}
-return new CommonPast(theirs, stream).lastId(applied, own.output(stream).last(), probes -> contradicted(stream, probes));
+            // Nothing can be compared there, so the search starts earlier.
+            applied = new Positions.Output(stream, applied.trimmed(), applied.trimmed());
+        }
+        return new CommonPast(theirs, stream)
+                .lastId(applied, own.output(stream).last(), probes -> contradicted(stream, probes));
     }
 
     private boolean isBusBehind(String stream, long id) {
@@ -277,7 +283,9 @@ return new CommonPast(theirs, stream).lastId(applied, own.output(stream).last(),
     private Positions requireNothingMissing() throws IOException {
         Rehearsal.Findings own = rehearse(cluster, name, tails());
         requireEveryGroupInTheFile(own.positions());
-        exchanges = Streams.kind(group).equals("oms") ? LostExchanges.find(cluster, Streams.source(group), own, others) : LostExchanges.findForMatching(cluster, Streams.source(group), own, others);
+        exchanges = Streams.kind(group).equals("oms")
+                ? LostExchanges.find(cluster, Streams.source(group), own, others)
+                : LostExchanges.findForMatching(cluster, Streams.source(group), own, others);
         List<String> missing = new ArrayList<>();
         others.forEach((other, theirs) -> {
             for (String stream : wiring.outputsOf(group)) {

@@ -1,11 +1,11 @@
 package io.kestrel.operations.setup;
 
-import io.kestrel.operations.site.RecordHandover;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LoggedGroups;
 import io.kestrel.operations.Venue;
+import io.kestrel.operations.site.RecordHandover;
 import io.kestrel.operations.venue.LastPrices;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Streams;

@@ -1,20 +1,21 @@
 package io.kestrel.operations.site;
 
-import java.time.Duration;
-import java.util.List;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.IOException;
-import io.kestrel.operations.DurableFiles;
-import io.kestrel.platform.real.disk.PrivateFiles;
-import io.kestrel.operations.standby.Keeper;
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.Bus;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Ledgers;
-import io.kestrel.protocol.Streams;
-import io.kestrel.protocol.BusCall;
-import io.kestrel.client.Bus;
 import io.kestrel.operations.Cluster;
-import static java.util.Objects.requireNonNull;
+import io.kestrel.operations.DurableFiles;
+import io.kestrel.operations.standby.Keeper;
+import io.kestrel.platform.real.disk.PrivateFiles;
+import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Streams;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 
 /**
  * Whether the last switchover has brought the record to the site that serves. The bus owns that fact, as it outlives any one disk: the
@@ -32,7 +33,8 @@ public record RecordHandover(Cluster cluster) {
                 .toList();
         return !cursors.contains(Ledgers.cursorOf(firstLedger().name()))
                 && cluster.config().sites().waiting().stream()
-                        .anyMatch(node -> node.group().equals(NodeConfig.LEDGER) && cursors.contains(Ledgers.cursorOf(node.name())));
+                        .anyMatch(node -> node.group().equals(NodeConfig.LEDGER)
+                                && cursors.contains(Ledgers.cursorOf(node.name())));
     }
 
     /** The first ledger would register itself, and take all that has been trimmed for lost. */
@@ -56,11 +58,17 @@ public record RecordHandover(Cluster cluster) {
     }
 
     private Path noteFile() {
-        return cluster.file().resolveSibling("generations").resolve("handover-" + cluster.config().sites().moves().size());
+        return cluster.file()
+                .resolveSibling("generations")
+                .resolve("handover-" + cluster.config().sites().moves().size());
     }
 
     private boolean followsASwitchover() {
-        return cluster.config().sites().lastMove().filter(move -> !move.promotion()).isPresent();
+        return cluster.config()
+                .sites()
+                .lastMove()
+                .filter(move -> !move.promotion())
+                .isPresent();
     }
 
     private NodeConfig firstLedger() {

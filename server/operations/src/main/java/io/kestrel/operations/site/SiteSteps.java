@@ -37,9 +37,14 @@ public record SiteSteps(Cluster cluster) {
         if (sites.hasStandby()
                 && sites.lastMove().isPresent()
                 && new KeeperFolder(sites.keeperAt(sites.serving())).isInUse()) {
-            throw unfinishedMove(); } }
+            throw unfinishedMove();
+        }
+    }
 
-KestrelException unfinishedMove() { return new KestrelException("the " + cluster.config().sites().lastMove().orElseThrow() + " is unfinished; run it again"); }
+    KestrelException unfinishedMove() {
+        return new KestrelException(
+                "the " + cluster.config().sites().lastMove().orElseThrow() + " is unfinished; run it again");
+    }
 
     /** Fails, with what the operator must do, unless those of the nodes that are on other hosts answer. */
     public void requireRunningElsewhere(List<NodeConfig> nodes, String steps) throws IOException {

@@ -18,7 +18,6 @@ import io.kestrel.operations.setup.Setup;
 import io.kestrel.operations.standby.Keeper;
 import io.kestrel.operations.standby.KeeperFolder;
 import io.kestrel.platform.real.disk.FileDisk;
-import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
@@ -122,9 +121,10 @@ public final class Switchover {
         KeeperFolder keeper = new KeeperFolder(sites.keeperAt(sites.serving()));
         List<NodeConfig> nodes = cluster.config().nodes();
         RecordHandover handover = new RecordHandover(cluster);
-if (keeper.isInUse()) {
+        if (keeper.isInUse()) {
             startTheRecordsKeepers(keeper);
-        } else if (handover.isNoted() && !cluster.process(Keeper.ledgerAmong(sites.waiting()).name()).isRunning()) {
+        } else if (handover.isNoted()
+                && !cluster.process(Keeper.ledgerAmong(sites.waiting()).name()).isRunning()) {
             // After a reboot the replicas wait for its word.
             StandbyStatus.launchKeeper(cluster);
         }
@@ -143,7 +143,7 @@ if (keeper.isInUse()) {
                             + ". See that they run, and run this again");
         }
         Setup.registerAllConsumers(cluster);
-handover.note();
+        handover.note();
         stop(List.of(keeper.keeper()));
         // The lock keeps out a supervisor that would start the keeper again.
         try (FileDisk locked = FileDisk.lock(keeper.keeper().dataDir())) {
@@ -174,8 +174,6 @@ handover.note();
                 .filter(node -> node.group().equals(NodeConfig.LEDGER))
                 .toList());
     }
-
-    
 
     /**
      * A new member finds the other groups only through their new members, so every group gets some before any crosses. They then cross

@@ -68,21 +68,26 @@ final class FarRecord implements Closeable {
     /** Takes each stream a little further. Returns whether any could go on at once. A {@link KestrelException} says that only the serving ledgers could give it more. */
     boolean step() throws IOException, SQLException {
         boolean more = false;
-KestrelException silence = null;
-boolean syncs = System.nanoTime() - syncedNs >= SYNC_NS;
+        KestrelException silence = null;
+        boolean syncs = System.nanoTime() - syncedNs >= SYNC_NS;
         syncedNs = syncs ? System.nanoTime() : syncedNs;
         for (String stream : copy.streams().keySet()) {
             if (isRecorded(stream)) {
                 Stretches source = sourceOf(stream);
                 Position before = endOf(stream);
- long beforeId = before.id();
+                long beforeId = before.id();
                 long wantedId = source.reel.end();
                 if (source.has(before)) {
                     if (source.hasAfter(beforeId)) {
                         post(stream, source.after(beforeId));
                     }
                 } else if (beforeId < source.reel.start() || endsInAnEarlierLife(stream)) {
-                    try { copyHistory(stream, source.reel.start()); } catch (KestrelException e) { silence = e; } }
+                    try {
+                        copyHistory(stream, source.reel.start());
+                    } catch (KestrelException e) {
+                        silence = e;
+                    }
+                }
                 long afterId = endOf(stream).id();
                 more |= beforeId < afterId && afterId < wantedId;
                 Recorder recorder = recorders.get(stream);
@@ -93,8 +98,10 @@ boolean syncs = System.nanoTime() - syncedNs >= SYNC_NS;
                         stream, recorder == null ? afterId : recorder.durable().id());
             }
         }
-        if (silence != null && !more) { throw silence; }
-return more;
+        if (silence != null && !more) {
+            throw silence;
+        }
+        return more;
     }
 
     /** Takes each stream as far as it can go. */
@@ -112,7 +119,8 @@ return more;
                 Reel<Block> reel = sourceOf(stream).reel;
                 return id < reel.start() || id > reel.end() || endsInAnEarlierLife(stream)
                         ? "its ledger has " + stream + " through ID " + id + " of " + reel.end()
-                        : "its ledger cannot be filled: it has other messages of " + stream + " than the cluster through ID " + id;
+                        : "its ledger cannot be filled: it has other messages of " + stream
+                                + " than the cluster through ID " + id;
             }
         }
         return "";
@@ -157,7 +165,8 @@ return more;
     }
 
     private Stretches sourceOf(String stream) {
-        return sources.computeIfAbsent(stream, first -> new Stretches(requireNonNull(copy.streams().get(stream))));
+        return sources.computeIfAbsent(
+                stream, first -> new Stretches(requireNonNull(copy.streams().get(stream))));
     }
 
     /** A forced admission uses the requests' IDs again. The serving ledgers find where the two logs part, so the new life's start is copied from them. */

@@ -1,22 +1,23 @@
 package io.kestrel.operations.standby;
 
-import org.jspecify.annotations.Nullable;
-import java.sql.SQLException;
-import java.nio.file.Path;
-import java.util.Optional;
-import java.util.List;
-import java.io.IOException;
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.KestrelException;
-import io.kestrel.platform.real.disk.FileDisk;
-import io.kestrel.platform.MalformedException;
-import io.kestrel.ledger.record.Piece;
-import io.kestrel.platform.real.disk.PrivateFiles;
-import io.kestrel.config.NodeConfig;
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Database;
 import io.kestrel.ledger.database.Tables;
+import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
-import static java.util.Objects.requireNonNull;
+import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.real.disk.FileDisk;
+import io.kestrel.platform.real.disk.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of the standby site's first ledger, on its host. For one thread. */
 public final class FarRows implements RecordSource, AutoCloseable {
@@ -31,7 +32,8 @@ public final class FarRows implements RecordSource, AutoCloseable {
         NodeConfig ledger = Keeper.ledgerAmong(config.sites().waiting());
         PrivateFiles.folder(ledger.dataDir());
         Database database = Database.of(ledger);
-        Optional<Path> folder = new KeeperFolder(config.sites().keeperAt(config.sites().standby())).resumable();
+        Optional<Path> folder =
+                new KeeperFolder(config.sites().keeperAt(config.sites().standby())).resumable();
         if (folder.isPresent()) {
             try {
                 postTheRest(folder.get(), ledger, database, config.id());
@@ -57,7 +59,8 @@ public final class FarRows implements RecordSource, AutoCloseable {
     }
 
     @SuppressWarnings("try") // The keeper's folder is only held, against the keeper.
-    private static void postTheRest(Path folder, NodeConfig ledger, Database database, String cluster) throws IOException, SQLException {
+    private static void postTheRest(Path folder, NodeConfig ledger, Database database, String cluster)
+            throws IOException, SQLException {
         try (FileDisk locked = FileDisk.lock(requireNonNull(folder.getParent()))) {
             Copy copy = replay(folder);
             if (copy != null) {

@@ -1,10 +1,10 @@
 package io.kestrel.operations.standby;
 
-import io.kestrel.ledger.database.Database;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.database.Database;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.ledger.record.Blocks;
 import io.kestrel.platform.Identity;
@@ -186,12 +186,14 @@ public final class FinalCut implements AutoCloseable {
 
     private void finish(FarRecord record, String stream, Position next, Consumer<String> report)
             throws IOException, SQLException {
-        Position end = requireNonNull(cut.get(Copy.senderOf(stream))).output(stream).last();
+        Position end =
+                requireNonNull(cut.get(Copy.senderOf(stream))).output(stream).last();
         Position posted = record.endOf(stream);
         List<Block> blocks = caused.getOrDefault(stream, List.of());
         if (!posted.equals(end) && Generations.of(posted.id()) <= highestGeneration && Ledgers.isRecorded(stream)) {
             // One that a newer copy has filled beyond the cut has the leftovers' trades already.
-            report.accept("the ledger has " + stream + " through ID " + posted.id() + ", although the cut is at " + end.id());
+            report.accept(
+                    "the ledger has " + stream + " through ID " + posted.id() + ", although the cut is at " + end.id());
         } else if (posted.equals(end) && !blocks.isEmpty() && Ledgers.isRecorded(stream)) {
             record.jump(stream, blocks.get(0).after());
         }
@@ -204,7 +206,8 @@ public final class FinalCut implements AutoCloseable {
                 }
             }
         }
-        if (Ledgers.isRecorded(stream)) { record.jump(stream, next);
+        if (Ledgers.isRecorded(stream)) {
+            record.jump(stream, next);
         }
     }
 

@@ -1,13 +1,12 @@
 package io.kestrel.operations.standby;
 
-import io.kestrel.ledger.record.Piece;
-import io.kestrel.ledger.database.Database;
-import java.time.Duration;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.LedgerClient;
+import io.kestrel.ledger.database.Database;
+import io.kestrel.ledger.record.Piece;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -52,9 +52,9 @@ public final class Keeper {
     private final Worker applier;
     private final Worker recorder;
     private final Worker mending;
-private final NodeConfig ledger;
-private final Database database;
-private final FarRows rows;
+    private final NodeConfig ledger;
+    private final Database database;
+    private final FarRows rows;
     private ClusterConfig config;
     private @Nullable Pursuit pursuit;
     private List<String> alarms = List.of();
@@ -74,9 +74,9 @@ private final FarRows rows;
         this.key = key;
         this.nodes = nodes;
         ledger = ledgerAmong(config.sites().waiting());
-database = Database.of(ledger);
-rows = new FarRows(database, config.id());
-writer = platform.worker("write");
+        database = Database.of(ledger);
+        rows = new FarRows(database, config.id());
+        writer = platform.worker("write");
         applier = platform.worker("apply");
         recorder = platform.worker("record");
         mending = platform.worker("mend");
@@ -187,7 +187,7 @@ writer = platform.worker("write");
         private boolean full;
 
         private volatile boolean seeded;
-private volatile long appliedAsOfNs = postedAsOfNs;
+        private volatile long appliedAsOfNs = postedAsOfNs;
         private volatile boolean caughtUp;
         private volatile boolean promotable;
         private volatile String flaw = "it is fetching the groups' snapshots";
@@ -285,9 +285,11 @@ private volatile long appliedAsOfNs = postedAsOfNs;
                     loaded = true;
                 }
                 long beforeNs = System.nanoTime();
-if (!loaded || !copy.advance()) {
-appliedAsOfNs = beforeNs;
-if (!loaded) { postedAsOfNs = beforeNs; }
+                if (!loaded || !copy.advance()) {
+                    appliedAsOfNs = beforeNs;
+                    if (!loaded) {
+                        postedAsOfNs = beforeNs;
+                    }
                     LockSupport.parkNanos(APPLY_REST_NS);
                 }
             } catch (IOException e) {
@@ -319,14 +321,18 @@ if (!loaded) { postedAsOfNs = beforeNs; }
             recorder.run(
                     () -> {
                         long asOfNs = appliedAsOfNs;
-try {
+                        try {
                             boolean more = record.step();
-if (!more) { postedAsOfNs = asOfNs; }
+                            if (!more) {
+                                postedAsOfNs = asOfNs;
+                            }
                             recordsFlaw = record.flaw();
                             LockSupport.parkNanos(more ? 0 : RECORD_REST_NS);
                         } catch (IOException | SQLException | KestrelException e) {
-                            if (e instanceof KestrelException) { postedAsOfNs = asOfNs; }
-recordsFlaw = "its ledger cannot be filled: " + e.getMessage();
+                            if (e instanceof KestrelException) {
+                                postedAsOfNs = asOfNs;
+                            }
+                            recordsFlaw = "its ledger cannot be filled: " + e.getMessage();
                             LockSupport.parkNanos(RETRY_NS);
                         }
                     },

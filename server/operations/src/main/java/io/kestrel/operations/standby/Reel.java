@@ -126,7 +126,7 @@ final class Reel<T> {
     void append(T record) throws IOException {
         goOnAfter(afterOf.applyAsLong(record));
         if (lastOf.applyAsLong(record) == end) {
- newest = record;
+            newest = record;
             return;
         }
         if (fileBytes >= FILE_BYTES) {
@@ -139,7 +139,7 @@ final class Reel<T> {
             file.write(sealed.byteArray(), sealed.wrapAdjustment(), sealed.capacity());
         }
         fileBytes += sealed.capacity();
- newest = record;
+        newest = record;
         end = lastOf.applyAsLong(record);
     }
 

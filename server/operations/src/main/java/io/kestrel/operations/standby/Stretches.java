@@ -31,7 +31,8 @@ final class Stretches {
         Position last = reel.newest().last();
         return id >= last.id()
                 ? position.equals(last)
-                : reel.start() <= id && Blocks.slice(cursor.after(id), id, id + 1).after().equals(position);
+                : reel.start() <= id
+                        && Blocks.slice(cursor.after(id), id, id + 1).after().equals(position);
     }
 
     /** The block is valid until the next call. */
