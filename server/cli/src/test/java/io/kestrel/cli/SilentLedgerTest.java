@@ -31,9 +31,11 @@ class SilentLedgerTest {
             local.ok("up");
             local.ok("verify");
             local.ok("stop ledger-2");
-            // It forgets what it has heard from the other.
+            // Both forget what they have heard from it.
             local.ok("stop ledger-1");
+            local.ok("stop ledger-3");
             local.ok("start ledger-1");
+            local.ok("start ledger-3");
             Files.move(folder, dir.resolve("away"));
 
             local.run(backup + dir.resolve("unsure")).failedWith(1, "may lack rows of");
