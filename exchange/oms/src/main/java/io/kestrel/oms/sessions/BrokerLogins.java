@@ -15,8 +15,8 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Submission;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
-import java.util.OptionalInt;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**

@@ -1,6 +1,7 @@
 package io.kestrel.operations.recovery;
 
 import static java.util.Objects.requireNonNull;
+
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Maintenance;
 import io.kestrel.operations.growth.Upgraded;
