@@ -50,7 +50,7 @@ class ContainersTest {
                 (printed, witnesses) -> assertThat(printed)
                         .anyMatch(line -> line.startsWith("west serves, and the standby site primary"))
                         .anyMatch(line -> line.startsWith("primary serves"))
-                        .contains("40 requests")
+                        .contains("60 requests")
                         .noneMatch(line -> line.matches(".*undid posted entries in [1-9].*"))
                         .filteredOn(line -> line.contains("its entries add up"))
                         .hasSize(2));
