@@ -223,12 +223,12 @@ class SitesTest {
         String last = " FROM trades WHERE oms_group = 1 ORDER BY id DESC LIMIT 1";
         assertThat(Generations.of(KeeperFaultsTest.number(ledger, "SELECT id" + last)))
                 .isEqualTo(2);
-        String result = "," + KeeperFaultsTest.number(ledger, "SELECT matching_group" + last) + ","
-                + KeeperFaultsTest.number(ledger, "SELECT result_id" + last) + ",";
+        String fill = ".*,fill," + KeeperFaultsTest.number(ledger, "SELECT matching_group" + last) + ",[0-9]+,"
+                + KeeperFaultsTest.number(ledger, "SELECT result_id" + last) + ",.*";
         for (String side : List.of("buyer", "seller")) {
             assertThat(local.ok(
                             "requests --results --account " + KeeperFaultsTest.number(ledger, "SELECT " + side + last)))
-                    .anyMatch(row -> row.contains(",fill,") && row.contains(result));
+                    .anyMatch(row -> row.matches(fill));
         }
     }
 
