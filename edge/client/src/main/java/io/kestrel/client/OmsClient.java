@@ -63,9 +63,17 @@ public final class OmsClient {
                 && trading.state() == TradingState.OPEN
                 && !trading.admissionFirst()
                 && seen.rulesVersion() >= OmsCall.CallRoll.RULES) {
-            call(new OmsCall.CallRoll(trading.instrument()), OmsReply.Done.class);
             TradingChange pending = new TradingChange(this, trading);
-            pending.awaitOtherGroups(timeout);
+            // No call goes through older matching, so the first wait may end only because that has been upgraded.
+            for (int rounds = seen.matching().stream()
+                                    .allMatch(link -> link.unheard().isEmpty())
+                            ? 1
+                            : 2;
+                    rounds > 0;
+                    rounds--) {
+                call(new OmsCall.CallRoll(trading.instrument()), OmsReply.Done.class);
+                pending.awaitOtherGroups(timeout);
+            }
             pending.require(pending.outcome(timeout));
         }
         return done;

@@ -1,6 +1,5 @@
 package io.kestrel.operations;
 
-import java.util.stream.Stream;
 import io.kestrel.client.OmsClient;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change.Listed;
@@ -20,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One order-management group's assets and instruments. The first group decides every unit and factor, and the others are
