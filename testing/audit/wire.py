@@ -101,7 +101,7 @@ def decode_body(head, request, take):
     instrument, price, lots = take(), take(), take()
     still_open = 0 if kind == 3 else take()
     filled, improvement = (take(), signed(take())) if head & 64 else (0, 0)
-    maker = kind == 2 and bool(head & 32)
+    maker = bool(head & 32) and not (kind == 3 and filled)  # There it marks an amend down to the fills.
     beat = take() if kind == 2 and not maker else 0
     distance = 0 if kind == 2 else take()
     return Execution(EXECUTIONS[kind], request, instrument, bool(head & 16), price, lots, still_open, filled,

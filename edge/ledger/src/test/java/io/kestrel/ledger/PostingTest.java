@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,10 +29,12 @@ class PostingTest {
 
     @Test
     void aServerWhoseEveryAnswerTakesOverTwoSecondsIsStillACopy() throws Exception {
-        assertThat(copyAfterARoundTripOf(Duration.ZERO)).isPresent();
+        assertThat(copyAfterARoundTripOf(Duration.ZERO, posting -> posting.copy("ledger-1"))).isPresent();
 
-        assertThat(copyAfterARoundTripOf(Duration.ofMillis(2_500))).isPresent();
-        assertThat(copyAfterARoundTripOf(Duration.ofNanos(LateCopies.OLDEST_NS)))
+        Duration slow = Duration.ofMillis(2_500);
+        assertThat(copyAfterARoundTripOf(slow, posting -> posting.copy("ledger-1"))).isEmpty();
+        assertThat(copyAfterARoundTripOf(slow, Posting::lateCopy)).isPresent();
+        assertThat(copyAfterARoundTripOf(Duration.ofNanos(LateCopies.OLDEST_NS), Posting::lateCopy))
                 .isEmpty();
     }
 
@@ -60,7 +63,7 @@ class PostingTest {
                 List.of(new PostedExtents.Copy(STREAM, server, lastId))));
     }
 
-    private Optional<PostedExtents.Copy> copyAfterARoundTripOf(Duration trip) throws Exception {
+    private Optional<PostedExtents.Copy> copyAfterARoundTripOf(Duration trip, Function<Posting, Optional<PostedExtents.Copy>> kind) throws Exception {
         var node = new NodeConfig("ledger-1", NodeConfig.LEDGER, new Address("127.0.0.1", 1), folder);
         var keys = new Keys(Keys.newClusterSecret());
         try (EventLoop loop = EventLoop.server(node.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
@@ -72,7 +75,7 @@ class PostingTest {
             return loop.call(() -> {
                 long seenNs = loop.nanoTime() - trip.toNanos();
                 posting.onProgress(new Poster.Progress(cursor, true, "server", seenNs, "", ""), OptionalLong.of(0));
-                return posting.copy(node.name()).or(posting::lateCopy);
+                return kind.apply(posting);
             });
         }
     }

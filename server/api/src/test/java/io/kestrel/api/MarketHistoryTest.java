@@ -1,6 +1,7 @@
 package io.kestrel.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
@@ -51,6 +52,26 @@ class MarketHistoryTest {
 
         try (var history = new MarketHistory(folder)) {
             assertHasAll(history);
+        }
+    }
+
+    @Test
+    void aClockThatIsFarBehindTheLastTradeIsNotTakenForThePresent() throws Exception {
+        trade(1);
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
+            step(follower, record(TRADES), 2);
+            Trade later = all.get(TRADES - 1);
+            later.resultId++;
+            later.timeMs = follower.nowMs() + 2 * MarketHistory.HOUR_MS;
+            var out = new Writer();
+            later.write(out.beginMessage());
+            out.endMessage();
+            append(streams.get(0), out);
+
+            step(follower, record(TRADES), 2);
+
+            assertThatThrownBy(follower::nowMs).hasMessageContaining("clock");
         }
     }
 

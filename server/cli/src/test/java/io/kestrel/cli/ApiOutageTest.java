@@ -2,10 +2,13 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,42 @@ class ApiOutageTest {
             assertThat(api.get("transfers", 1).get().statusCode()).isEqualTo(200);
             assertThat(fills).filteredOn(CompletableFuture::isDone).hasSizeLessThanOrEqualTo(24);
         }
+    }
+
+    /** The taker is a stop order, which trades while its group is down. That group then returns, but can get no results. */
+    @Test
+    @Timeout(600)
+    void aMakersFillsDoNotEndWhileTheTakersGroupLacksTheResult(@TempDir Path folder) throws Exception {
+        try (var test = new TestCluster(folder.resolve("cluster"));
+                Cluster cluster = test.up("--replicas 1 --oms-groups 2 --matching-groups 3 --bus-groups 3").open();
+                var maker = new TestTrader(cluster, cluster.tradeKey(1));
+                var taker = OpenVenueTest.logOn(cluster, cluster.tradeKey(2), "");
+                var trigger = new TestTrader(cluster, cluster.tradeKey(3))) {
+            var api = new TestApi(test, cluster);
+            test.ok("deposit --account 1 --asset 3 --amount 100000 --id stock");
+            test.ok("deposit --account 2 --asset 0 --amount 100000 --id cash");
+            test.ok("deposit --account 3 --asset 0 --amount 100000 --id more");
+            String buy = "{'type':'new','symbol':'I3','side':'buy','quantity':'1',";
+            taker.send(buy + "'request':1,'price':'100','stop_price':'100'}").send(buy + "'request':2,'price':'5'}");
+            assertThat(Await.until(TestCluster.PATIENCE, () -> test.ok("book I3").toString().contains("buy,5,1")))
+                    .isTrue();
+            test.process("oms-2-a").kill();
+            maker.sell(3, 100, 2);
+            trigger.buy(3, 100, 1);
+            awaitAnswerWith(api, "orders", "\"orders\":[]");
+            awaitAnswerWith(api, "transfers", "\"more\":false");
+            // It has only the results of I3.
+            test.process("bus-3-a").kill();
+            test.ok("start oms-2-a");
+            test.leaderOf("oms-2");
+
+            assertThat(awaitAnswerWith(api, "fills", "trade_id")).contains("\"more\":true");
+        }
+    }
+
+    private static String awaitAnswerWith(TestApi api, String call, String text) throws IOException {
+        return Await.value(TestCluster.PATIENCE, () -> Optional.of(api.get(call, 1).join().body()).filter(body -> body.contains(text)))
+                .orElseThrow(() -> new AssertionError(call + " never had " + text));
     }
 
     @ParameterizedTest

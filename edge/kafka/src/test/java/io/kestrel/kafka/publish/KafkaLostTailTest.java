@@ -155,7 +155,8 @@ class KafkaLostTailTest extends LoneBrokerScenario {
         publishAndStop(1, 100);
         publish(node(2, 1).fence(), 200);
 
-        for (int time = 1; time <= 2; time++) {
+        // The leader may add two whatever the offset is.
+        for (int time = 1; time <= 3; time++) {
             commitOffset("risk", endOffset());
             var closing = StockConsumer.firstAfter(100, kafka.bootstrap(), topic, groupOf("risk"));
             assertThat(closing.headers().lastHeader("kestrel-moved").value())

@@ -98,6 +98,7 @@ class TraderPortTest {
         port.stallsAtSnapshot = true;
         logOn(Scope.WATCH).sendReportsAfter(ReportCursor.START);
         floor.await("the snapshot has begun", () -> port.queuedBytes > 0);
+        int inSnapshot = alice.reports.size();
         // More reports than the gateway holds for it.
         for (int i = 0; losesLater && i < 25; i++) {
             alice.order(1_000, true, IOC);
@@ -114,6 +115,8 @@ class TraderPortTest {
         assertThat(port.messages)
                 .filteredOn(TraderMessage.ReportsLost.class::isInstance)
                 .hasSize(snapshots);
+        assertThat(port.reports.subList(0, port.reportsBeforeLoss))
+                .isEqualTo(alice.reports.subList(inSnapshot, inSnapshot + (losesLater ? port.reportsBeforeLoss : 0)));
         assertThat(port.reports.subList(port.reportsBeforeLoss, port.reports.size()))
                 .containsExactly(Report.Kind.ACCEPTED, Report.Kind.CANCELLED);
     }
