@@ -6,4 +6,4 @@ Found by a model that tested the operator's tools. Step 2 of an upgrade ended wi
 
 **Fix.** They ask a keeper itself. It is ready once its site could be promoted.
 
-**Test.** The last line of `UnpostedEntriesTest.aStatementWarns*`.
+**Test.** The last line of `UnpostedEntriesTest.aStatementWarns*`. Without the fix it ends with "the cluster has no node named keeper-primary".

@@ -7,3 +7,4 @@ Found by a model that tested the operator's tools. A withdrawal was confirmed wh
 **Fix.** It also names each entry of that history which neither the bus nor a ledger has shown. They are matched by number, so none is named twice.
 
 **Test.** `UnpostedEntriesTest`.
+It passes without the fix, since its standby's ledger also names the withdrawal. So `BackupRestoredTwiceTest` now has a first restore too, with no standby, which fails without it.

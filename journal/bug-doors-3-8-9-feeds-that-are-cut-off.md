@@ -22,3 +22,4 @@
 **Not chosen.** A mark of the delisting in the book stream would end the subscription at once. But it needs new rules, and a feed that starts to follow later would not see it.
 
 **Tests.** `TradesViewTest.anIdFromTheSymbolsFormerInstrumentIsAGap`, `ListingsTest.everyLaterHolder...`, and in `FeedTest`, `itLearnsTheListings...` and `itIsNotReady...`.
+With the fixes undone, the first got trades in place of a gap, the second lacked the holder in the same group, and the third had every subscription refused.

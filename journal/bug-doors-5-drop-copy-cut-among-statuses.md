@@ -12,4 +12,4 @@
 
 **Cost.** Those ExecIDs are longer, and their number needs 64 bits, as any does after a restore.
 
-**Test.** `DropCopyTest.onlyTheLastStatusLetsItResumeAfterTheStatuses`.
+**Test.** `DropCopyTest.onlyTheLastStatusLetsItResumeAfterTheStatuses`. Without the added 10^17, it fails for want of the News and the statuses.

@@ -30,3 +30,5 @@ It now takes the generation from order management, at the cost of one more query
 The sequences would narrow the doubt to a few requests. But an answer must be exact or an error, and an error would take away all history from before the restore.
 
 **Test.** `ApiTest.theMarketsHistoryForgetsTheTradesAndBustsThatARestoreUndid`.
+
+`LostResultsTest` was seen to fail if no loss is noted when rules 6 start.

@@ -6,4 +6,4 @@ Noted by a model that tested release 0.5.0.
 
 **Fix.** The refusal names both. It still starts with `other cluster`, which clients and `Vouchers` match.
 
-**Test.** `HandshakeTest` checks the words. It was not run without the fix.
+**Test.** `HandshakeTest` checks the words. It fails on the old ones.

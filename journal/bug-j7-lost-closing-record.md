@@ -14,3 +14,4 @@ The second record is for a running consumer whose position is just past the firs
 **Cost.** A connection and a few requests for each closed topic every 5 s, until the operator deletes it.
 
 **Tests.** The two that begin `aStockConsumerIsSentOnAlthough` in `KafkaLostTailTest`. The first was expected to fail until now.
+The second passed without the look at consumers' offsets, since two closing records came anyway. It now moves the offset three times, and fails without that look.

@@ -6,4 +6,4 @@ Found by a model that tested the fixes of [1.23](bug-1.23-survivor-lacks-only-a-
 
 **Fix.** `extentOf` is given the query, and matching repeats any other query whole.
 
-**Test.** Each admission in `LostSettingsTest` now also asks as a follower would.
+**Test.** Each admission in `LostSettingsTest` now also asks as a follower would. Without the fix, seven of its cases fail as the answer is read as a page.

@@ -15,4 +15,4 @@
 
 **Cost.** One more query for each FIX logon after a restore, and a table row for each such account and restore. A backup from before rules 6 gets no notes, so its orders behave as before.
 
-**Tests.** `FixSessionTest.aSessionWithoutTheTicket...` was expected to fail until now. `DropCopyTest.anOrderKeepsTheOrderId...` follows three orders through two restores on real processes.
+**Tests.** `FixSessionTest.aSessionWithoutTheTicket...` was expected to fail until now. `DropCopyTest.anOrderKeepsTheOrderId...` follows three orders through two restores on real processes. Without the fix, its drop copy says `3-1-1` for `1-1`.

@@ -376,9 +376,9 @@ Another model that wrote none of them read the changes from fa20cc65 to 0fb0e44b
 | `audit/two-sites` | Yes | `keeper-primary` is now delayed too |
 | The others | Yes | Arguments, visibility or a comment |
 
-Not yet checked by a second model: `UpgradeGateTest.whatNeedsNewerRules...` expects its refusal to name `oms-1`, which is now asked first, in place of `matching-1`.
+A model that did not write them checked three more. `UpgradeGateTest.whatNeedsNewerRules...` is as strict: its refusal names `oms-1`, which is now asked first, in place of `matching-1`, and both have the old rules.
 
-Nor have these two, which were changed after they failed:
+The other two were changed after they failed. Both old tests were wrong, and both replacements are as strict. That model ran the second without the fix, and only read the first.
 
 - **Seed 809** reported funded orders that never reached matching. The one message left over was a `Restrict`, which order management sent after the run had drained, while the balances were read. The first guess, a question about matching's time, was wrong.
   The audit now waits until matching has answered all that it was sent. Its checks are the same, and a message that never arrives still fails.
@@ -401,6 +401,51 @@ The audit had not run since 0.5.0, and two of its steps were outdated. Both were
 - It read bit 5 of a cancelled report as "maker". The protocol now gives it another meaning there.
 
 That run also took 7.2 s to resume after a crash of every process, where 5 are allowed. The host's load average was about 200 on 32 cores, snapshots of 1 MiB took 3 s, and order management went through six more terms.
+
+## Where 0.5.0's looser tests stand
+
+A model that wrote none of the changes read the diffs behind the section above, and found each stricter. It did not repeat the runs of seeds. For the older restorations it checked the present limits, seeds and flags, and otherwise took the verdicts in this file.
+
+| Test | Verdict |
+| --- | --- |
+| The audit's probes | Restored. Over FIX, one close of any cause is excused |
+| Deadlines | Restored by further runs, and the simulator bounds a forwarded one. **Still looser**: not with a wrong clock or a slow processor, and the older fault tests and the audit's FIX sessions give none |
+| K1, K19 | **Still looser** than 0.4.0's, and as strict as the manual |
+| Keyless consumers in an upgrade, K21, K22 | **Still looser**, since the product does less: 0.4.0 is refused, and no name returns by itself |
+| `HaltsTest`, the reversed case | Restored for a resume that succeeds, in `InterruptedCommandsTest`. One that failed can still be undone |
+| Seeds 78 and 2056 | Restored: timed from 1 s, and staged in `MuchOutputTest`. Seed 78 is unexplained. So is seed 91, which is late but not among the suite's 40 |
+| Seeds that halt or lose a group | Restored. An expiry's cancel is bounded only without faults |
+| `load`'s and the audit's take-overs | Restored. A test that starts `load` without `TestCluster.ok` gets only the warning |
+| The optimising compiler | **Still looser**: three classes have it, one of them with faults |
+| `SecondFollowerTest` | Restored to 150 ms, with no expected failure |
+| `ReplayTest`, 6,500 requests | As strict. It was run with 5,000 again: no case found a diverged leader, and two failed only a precondition: that the replay still runs, and that two checks follow the divergence |
+| Amends in an upgrade, reports' last fields, `PreviousBytesTest` | Restored for upgrades from 0.5.0, for fees, and for 0.5.0's bytes. The audit still ignores any later field of a binary report |
+| The chosen leader, `handover`, a265bdae | As strict, or tested now. `status` is still awaited for a new consumer, which nothing promises at once |
+| `GreedyCaller` | As strict |
+| Six clusters at once, not ten | **Still an easier load**, though no test's limit changed. Why `verify` once gave up beside `statement` is unknown |
+
+## Changed after 928d8fa5
+
+The same model read every diff that takes a line from a test, checker, model or audit file, through **99f14eca**. No planted bug or case of a model is gone.
+No other model has checked its own changes, which only add demands. It ran them, but not the whole audit.
+
+| Test | Verdict |
+| --- | --- |
+| `PostingTest` (J14) | **Loosened, and restored.** Either kind of copy passed in each case. A quick server's must be fresh, and a slow one's only late |
+| `TraderPortTest.aDropCopyGetsAnotherSnapshot...` | **Loosened, and restored.** It ignored all reports before the last loss. They must now be those that follow the first snapshot. Its larger workload is needed for a second loss |
+| The audit's bit 5 | **Loosened, and restored.** It was ignored outside fills. Now it is only in the cancel of an order that has traded |
+| The audit's resends of FIX orders | The old step was outdated by fix-13. The same answers are demanded |
+| `RecoveredReadersTest` (R15) | The expected failure was wrong: it wanted a commit confirmed that could be lost. The wait and the later success are both asserted |
+| `SilentLedgerTest` (J15) | **Easier staging.** The ledgers must now have run together since the last restart. The old steps, in which only a backup had read both, would still fail, as the journal says |
+| `ClockReturnsTest` (D2) | **A weaker demand.** The false closing may be logged, if a reader then voids it. `DailyStatementTest` shows that no day is closed meanwhile |
+| `KafkaRightsTest` (K10) | Stricter for the publisher. A stock consumer is no longer checked where the blocked topic had no message |
+| `KafkaStaleBrokerTest`, `CleanCloseTest`, `PingTest` | The first two were changed after they failed, and had left their premises to chance: that the deaf broker leads nothing, and that no gateway sends a trader away. Limits and assertions are the same |
+| `MarketsTest` (J17), `SharedSettingsTest` (J17, C4) | The old refusal was the bug, and stays for a named quantity. The two deleted expected failures are assertions in `MarketsTest` and `InterruptedCommandsTest` |
+| `ReferenceMatcher` | It believes order management's mark of a capped buy, which `MarketsTest` checks exactly |
+| `MembersTest` | Stricter: M18's rest is an expected failure, where it was demanded |
+| `RebuiltAccountTest` | Stricter. Its timeout doubled with its steps |
+| `FixSessionTest`, `WaitsTest`, `RecordedRequestsTest`, `TraderPortTest` (readers-1) | Stricter: expected failures are assertions. The last waits for two parts, not four, since no second snapshot may come |
+| The others | Only additions, arguments or shared steps |
 
 ## Seen to fail once
 

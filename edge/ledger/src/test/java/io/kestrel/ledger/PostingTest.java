@@ -29,10 +29,12 @@ class PostingTest {
 
     @Test
     void aServerWhoseEveryAnswerTakesOverTwoSecondsIsStillACopy() throws Exception {
-        assertThat(copyAfterARoundTripOf(Duration.ZERO, posting -> posting.copy("ledger-1"))).isPresent();
+        assertThat(copyAfterARoundTripOf(Duration.ZERO, posting -> posting.copy("ledger-1")))
+                .isPresent();
 
         Duration slow = Duration.ofMillis(2_500);
-        assertThat(copyAfterARoundTripOf(slow, posting -> posting.copy("ledger-1"))).isEmpty();
+        assertThat(copyAfterARoundTripOf(slow, posting -> posting.copy("ledger-1")))
+                .isEmpty();
         assertThat(copyAfterARoundTripOf(slow, Posting::lateCopy)).isPresent();
         assertThat(copyAfterARoundTripOf(Duration.ofNanos(LateCopies.OLDEST_NS), Posting::lateCopy))
                 .isEmpty();
@@ -63,7 +65,8 @@ class PostingTest {
                 List.of(new PostedExtents.Copy(STREAM, server, lastId))));
     }
 
-    private Optional<PostedExtents.Copy> copyAfterARoundTripOf(Duration trip, Function<Posting, Optional<PostedExtents.Copy>> kind) throws Exception {
+    private Optional<PostedExtents.Copy> copyAfterARoundTripOf(
+            Duration trip, Function<Posting, Optional<PostedExtents.Copy>> kind) throws Exception {
         var node = new NodeConfig("ledger-1", NodeConfig.LEDGER, new Address("127.0.0.1", 1), folder);
         var keys = new Keys(Keys.newClusterSecret());
         try (EventLoop loop = EventLoop.server(node.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace);

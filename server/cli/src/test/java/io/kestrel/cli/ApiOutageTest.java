@@ -49,7 +49,8 @@ class ApiOutageTest {
     @Timeout(600)
     void aMakersFillsDoNotEndWhileTheTakersGroupLacksTheResult(@TempDir Path folder) throws Exception {
         try (var test = new TestCluster(folder.resolve("cluster"));
-                Cluster cluster = test.up("--replicas 1 --oms-groups 2 --matching-groups 3 --bus-groups 3").open();
+                Cluster cluster = test.up("--replicas 1 --oms-groups 2 --matching-groups 3 --bus-groups 3")
+                        .open();
                 var maker = new TestTrader(cluster, cluster.tradeKey(1));
                 var taker = OpenVenueTest.logOn(cluster, cluster.tradeKey(2), "");
                 var trigger = new TestTrader(cluster, cluster.tradeKey(3))) {
@@ -59,7 +60,9 @@ class ApiOutageTest {
             test.ok("deposit --account 3 --asset 0 --amount 100000 --id more");
             String buy = "{'type':'new','symbol':'I3','side':'buy','quantity':'1',";
             taker.send(buy + "'request':1,'price':'100','stop_price':'100'}").send(buy + "'request':2,'price':'5'}");
-            assertThat(Await.until(TestCluster.PATIENCE, () -> test.ok("book I3").toString().contains("buy,5,1")))
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> test.ok("book I3").toString().contains("buy,5,1")))
                     .isTrue();
             test.process("oms-2-a").kill();
             maker.sell(3, 100, 2);
@@ -76,7 +79,9 @@ class ApiOutageTest {
     }
 
     private static String awaitAnswerWith(TestApi api, String call, String text) throws IOException {
-        return Await.value(TestCluster.PATIENCE, () -> Optional.of(api.get(call, 1).join().body()).filter(body -> body.contains(text)))
+        return Await.value(
+                        TestCluster.PATIENCE,
+                        () -> Optional.of(api.get(call, 1).join().body()).filter(body -> body.contains(text)))
                 .orElseThrow(() -> new AssertionError(call + " never had " + text));
     }
 

@@ -17,11 +17,11 @@ class BackupRestoredTwiceTest {
             String deposit = "deposit --account 1 --asset 0 --amount 5 --id ";
             local.ok(deposit + "saved");
             local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
-if (second) {
-            local.ok("down");
-            local.ok(restore);
-            local.ok("up");
-}
+            if (second) {
+                local.ok("down");
+                local.ok(restore);
+                local.ok("up");
+            }
             local.ok(deposit + "posted");
             local.ok("verify");
             local.ok("stop bus-1-a");
