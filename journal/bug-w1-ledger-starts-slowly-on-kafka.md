@@ -17,6 +17,9 @@ One whole audit has run since, with the same seed on 8 cores of a machine at a l
 **Open.** A later audit at 3,000 requests a second, on 8 cores of a busy machine, had two recoveries of 5.67 and 6.13 s. Its other checks passed.
 The one audit of f8c14fb on Kafka, at a load average over 200, failed in `setup`: the brokers gave no answer for 20 s. It was not run again.
 
+A search for a wait that could be removed found none. One ledger of 0.6.0, started alone on 3 cores beside one broker, had its first row after 1.8 to 2.2 s, and had used 2.1 to 2.3 s of processor time (three runs).
+No test shows the bug, since one that is expected to miss a time limit would pass on a quiet host.
+
 Loading Kafka's classes side by side, as replicas do, was not tried: it saves no processor time, which is what is short.
 
 **Cost.** The archive grows from 18 to about 40 MB.
