@@ -31,11 +31,12 @@ class SilentLedgerTest {
             local.ok("up");
             local.ok("verify");
             local.ok("stop ledger-2");
-            // Both forget what they have heard from it.
-            local.ok("stop ledger-1");
-            local.ok("stop ledger-3");
-            local.ok("start ledger-1");
-            local.ok("start ledger-3");
+            // The others forget what they have heard from it.
+            for (String other : List.of("ledger-1", "ledger-3")) {
+                local.ok("stop " + other);
+                local.ok("start " + other);
+                local.ok("await " + other);
+            }
             Files.move(folder, dir.resolve("away"));
 
             local.run(backup + dir.resolve("unsure")).failedWith(1, "may lack rows of");
