@@ -15,3 +15,6 @@ A model that had not written the change found the check as strict: a gateway fro
 original wait has never been staged again, even with the old clients. So the cause is not proved, the bug stays listed, and no test can be expected to fail.
 
 **Test.** `audit/test_clients.py`.
+
+**A related lead.** A model that tested gateways saw all of 16,384 flooding traders closed as `unavailable`, on three cores with matching paused. Two more runs gave two causes. In one, 3,367 were closed because the gateway's backlogs
+were full, which is its bound on memory. In the other, all were closed because it had seen no leader of `oms-1` for 3 s. Whether that leader or the gateway itself was starved is not known.
