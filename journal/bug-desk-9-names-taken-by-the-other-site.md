@@ -6,4 +6,4 @@ Found by a model that tested the operator's tools. They exited with "there is al
 
 **Fix.** They look at both sites.
 
-**Test.** The end of `UnpostedEntriesTest`. Without the fix, `add-ledger` fails there with those words.
+**Test.** The end of `UnpostedEntriesTest`. Without the fix, `add-ledger` fails there with those words. `add-feed` passed, since the first site had no feed. It now has one, and that step fails too.

@@ -415,7 +415,7 @@ A model that wrote none of the changes read the diffs behind the section above, 
 | `HaltsTest`, the reversed case | Restored for a resume that succeeds, in `InterruptedCommandsTest`. One that failed can still be undone |
 | Seeds 78 and 2056 | Restored: timed from 1 s, and staged in `MuchOutputTest`. Seed 78 is unexplained. So is seed 91, which is late but not among the suite's 40 |
 | Seeds that halt or lose a group | Restored. An expiry's cancel is bounded only without faults |
-| `load`'s and the audit's take-overs | Restored. A test that starts `load` without `TestCluster.ok` gets only the warning |
+| `load`'s and the audit's take-overs | Restored. Trials and open-ended loads fail on one too |
 | The optimising compiler | **Still looser**: three classes have it, one of them with faults |
 | `SecondFollowerTest` | Restored to 150 ms, with no expected failure |
 | `ReplayTest`, 6,500 requests | As strict. It was run with 5,000 again: no case found a diverged leader, and two failed only a precondition: that the replay still runs, and that two checks follow the divergence |
@@ -426,7 +426,7 @@ A model that wrote none of the changes read the diffs behind the section above, 
 
 ## Changed after 928d8fa5
 
-The same model read every diff that takes a line from a test, checker, model or audit file, through **99f14eca**. No planted bug or case of a model is gone.
+The same model read every diff that takes a line from a test, checker, model or audit file, through **a27a1d68**. No planted bug or case of a model is gone.
 No other model has checked its own changes, which only add demands. It ran them, but not the whole audit.
 
 | Test | Verdict |
@@ -434,13 +434,17 @@ No other model has checked its own changes, which only add demands. It ran them,
 | `PostingTest` (J14) | **Loosened, and restored.** Either kind of copy passed in each case. A quick server's must be fresh, and a slow one's only late |
 | `TraderPortTest.aDropCopyGetsAnotherSnapshot...` | **Loosened, and restored.** It ignored all reports before the last loss. They must now be those that follow the first snapshot. Its larger workload is needed for a second loss |
 | The audit's bit 5 | **Loosened, and restored.** It was ignored outside fills. Now it is only in the cancel of an order that has traded |
+| `InterruptedMovesTest` (vault-4) | **Loosened, and restored.** The demand that `up` is refused went with the expected failure. It passes |
+| `LostDirectivesTest` (admin-3) | **Staged anew, and restored.** A load now came first, so no survivor of a venue that had never traded was tried. That passes too |
+| `UnpostedEntriesTest` (desk-3) | **Reversed.** The undone withdrawal must be in the statement, where it had to be absent. As strict for the promise, since the whole statement must be the same at both sites |
+| `SubmitterTest` (D4), `BrokerSessionsTest` | D4's bound now counts all that a node may keep, so one case needs a smaller retention to get its trim. A new case shows that the reports stay. J21 and heart-3 are asserted |
 | The audit's resends of FIX orders | The old step was outdated by fix-13. The same answers are demanded |
 | `RecoveredReadersTest` (R15) | The expected failure was wrong: it wanted a commit confirmed that could be lost. The wait and the later success are both asserted |
 | `SilentLedgerTest` (J15) | **Easier staging.** The ledgers must now have run together since the last restart. The old steps, in which only a backup had read both, would still fail, as the journal says |
 | `ClockReturnsTest` (D2) | **A weaker demand.** The false closing may be logged, if a reader then voids it. `DailyStatementTest` shows that no day is closed meanwhile |
 | `KafkaRightsTest` (K10) | Stricter for the publisher. A stock consumer is no longer checked where the blocked topic had no message |
 | `KafkaStaleBrokerTest`, `CleanCloseTest`, `PingTest` | The first two were changed after they failed, and had left their premises to chance: that the deaf broker leads nothing, and that no gateway sends a trader away. Limits and assertions are the same |
-| `MarketsTest` (J17), `SharedSettingsTest` (J17, C4) | The old refusal was the bug, and stays for a named quantity. The two deleted expected failures are assertions in `MarketsTest` and `InterruptedCommandsTest` |
+| `MarketsTest` (J17), `SharedSettingsTest` (J17, C4) | The old refusal was the bug, and stays for a named quantity. The two deleted expected failures are assertions in `MarketsTest` and `InterruptedCommandsTest`. J17's now first lets the group hear from matching |
 | `ReferenceMatcher` | It believes order management's mark of a capped buy, which `MarketsTest` checks exactly |
 | `MembersTest` | Stricter: M18's rest is an expected failure, where it was demanded |
 | `RebuiltAccountTest` | Stricter. Its timeout doubled with its steps |

@@ -147,6 +147,7 @@ class InterruptedMovesTest {
                 IoUtil.delete(folderOf(local, node).toFile(), false);
             }
 
+            local.run("up").failedWith(1, "is unfinished");
             local.ok("setup");
             local.run("node ledger-standby-1").failedWith(1, "the switchover to standby is unfinished");
             local.ok("switchover --to standby");

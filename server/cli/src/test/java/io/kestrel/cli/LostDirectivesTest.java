@@ -84,6 +84,20 @@ class LostDirectivesTest {
         }
     }
 
+    @Test
+    void soIsOneOfAVenueThatHasNeverTraded() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
+            Disks disks = new Disks(local, dir);
+            Path stale = disks.copyOf("matching-1-a");
+            local.ok("fees --maker-bps 10 --taker-bps 20");
+            awaitTrims(local);
+
+            disks.force("matching-1-a", stale);
+
+            assertThat(local.ok(Tapes.load(dir, 200, 1))).last().asString().contains("refused=0");
+        }
+    }
+
     /** Then every directive has been answered, and no receipt can be sent again. */
     private static void awaitTrims(TestCluster local) throws IOException {
         for (List<String> streams :

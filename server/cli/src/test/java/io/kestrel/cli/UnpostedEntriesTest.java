@@ -20,7 +20,7 @@ class UnpostedEntriesTest {
 
     @Test
     void aStatementWarnsOfItARestoreNamesItAndBothSitesThenStateIt() throws IOException {
-        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby --feeds 1")) {
             String backup = dir.resolve("backup").toString();
             // There it is about noon, so the day does not end meanwhile.
             String statement = "statement --account 1 --zone="
