@@ -272,8 +272,13 @@ final class OrderEntry {
         if (massCancel.accepted) {
             answers.accept(replies.massCancelReport(massCancel));
         } else if (!tickets.mayBePending(massCancel.number())) {
-            answers.accept(replies.massCancelReject(
-                    massCancel, Replies.MASS_CANCEL_REFUSED, "it was refused before, or its report is lost"));
+            answers.accept(
+                    massCancel.givenUp
+                            ? Replies.outcomeUnknown(massCancel)
+                            : replies.massCancelReject(
+                                    massCancel,
+                                    Replies.MASS_CANCEL_REFUSED,
+                                    "it was refused before, or its report is lost"));
         }
     }
 

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.field.Account;
 import quickfix.field.AvgPx;
+import quickfix.field.BusinessRejectReason;
+import quickfix.field.BusinessRejectRefID;
 import quickfix.field.ClOrdID;
 import quickfix.field.CumQty;
 import quickfix.field.CxlRejReason;
@@ -42,6 +44,7 @@ import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
 import quickfix.field.Price;
+import quickfix.field.RefMsgType;
 import quickfix.field.SecurityTradingStatus;
 import quickfix.field.Side;
 import quickfix.field.StopPx;
@@ -126,6 +129,16 @@ record Replies(
         report.setInt(CumQty.FIELD, 0);
         report.setInt(AvgPx.FIELD, 0);
         return because(report, reason, text);
+    }
+
+    /** Answers the copy of a mass cancel whose report is lost. Any MassCancelResponse would be a guess. */
+    static Reply outcomeUnknown(Ticket massCancel) {
+        Reply reject = new Reply(MsgType.BUSINESS_MESSAGE_REJECT);
+        reject.setString(Text.FIELD, "this copy was not entered: the original may have been, and its report is lost");
+        reject.setString(RefMsgType.FIELD, MsgType.ORDER_MASS_CANCEL_REQUEST);
+        reject.setString(BusinessRejectRefID.FIELD, massCancel.clOrdId);
+        reject.setInt(BusinessRejectReason.FIELD, BusinessRejectReason.OTHER);
+        return reject;
     }
 
     /** A fill's one entry of NoMiscFees. */

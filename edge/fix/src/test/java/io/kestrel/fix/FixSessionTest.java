@@ -568,7 +568,7 @@ class FixSessionTest {
     private List<Map<Integer, String>> replaceAgainAndRepeatMassCancel() {
         return firm.send("G", "55=I1 54=1 40=2 44=1 38=5 11=a3 41=a")
                 .send("q", "97=Y 11=m 530=7")
-                .read("9r");
+                .read("9rj");
     }
 
     @ParameterizedTest
@@ -600,7 +600,7 @@ class FixSessionTest {
         assertAre(replaceAgainAndRepeatMassCancel(), "35=9 11=a3 102=3");
         firm.report(reportOf(ACCEPTED, 3, 0));
 
-        assertAre(replaceAgainAndRepeatMassCancel(), "35=r 11=m 531=0");
+        assertAre(replaceAgainAndRepeatMassCancel(), "35=j 379=m 372=q");
     }
 
     private static Report reportOf(Report.Kind kind, long request, long cause) {
