@@ -103,6 +103,19 @@ class ClockReturnsTest {
     }
 
     @Test
+    void soDoesOneWhoseLeaderWasStoppedWhileTheClocksWereBehind() {
+        LongStream.of(0, DAY_MS).forEach(this::jump);
+        var absent = scenario.peersOf(scenario.awaitLeader("oms-1")).get(0);
+        absent.host().crash();
+        LongStream.of(-DAY_MS, DAY_MS).forEach(this::jump);
+        absent.host().start();
+        scenario.waitSeconds(10);
+        scenario.handOver(absent);
+
+        KnownBug.expectFailure("shelf-2", "[RETURN, READER]", this::assertAReaderVoidsTheReturn);
+    }
+
+    @Test
     void aReaderWhoAgreesWithClocksThatHaveComeBackVoidsNothing() {
         LongStream.of(0, DAY_MS, -DAY_MS, DAY_MS, DAY_MS, -DAY_MS).forEach(this::jump);
 

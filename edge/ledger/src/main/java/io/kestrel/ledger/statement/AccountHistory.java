@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Pages of one account's fills, busts or transfers, in the order of its statements. Going from page to page skips and repeats nothing,
  * whichever ledger answers.
  *
- * @param closer asked only with several groups, where nothing else may prove the place of the latest entries
+ * @param closer asked only if nothing else proves the place of the latest entries
  */
 public record AccountHistory(
         RecordSource ledgers, List<Daybook> daybooks, int omsGroups, DailyStatement.Closer closer, long nowMs) {
@@ -181,6 +181,11 @@ public record AccountHistory(
             int closings = requireNonNull(replay).closings();
             boolean overruled = timeMs > requireNonNull(outline).latestRightMs(closings);
             if (stopped || (overruled && outline.isFinalAfter(closings))) {
+                return;
+            }
+            if (overruled && timeMs <= nowMs + Outline.SKEW_MS) {
+                // Only the clocks' return speaks against it, and a reader's closing may void that.
+                stopped = true;
                 return;
             }
             // A closing has yet to judge such a time. Leaving it out means that an entry's minute can only rise.

@@ -338,6 +338,25 @@ class DailyStatementTest {
     }
 
     @Test
+    void aPageDoesNotPassOverEntriesThatOnlySuchAReturnHasOverruled() {
+        oneGroup();
+        nowMs = NOON + 2 * DAY_MS;
+        transfer(nowMs - 2, "right", 100);
+        close(NOON + 1, Change.Basis.RETURN);
+        transfer(NOON + 2, "slow", 100);
+        transfer(nowMs - 1, "later", 100);
+        DailyStatement.Closer reader = () -> {
+            close(nowMs, Change.Basis.READER_AGAINST_RETURNS);
+            return "";
+        };
+
+        var page = new AccountHistory((stream, afterId) -> source().read(stream, afterId), List.of(), 1, reader, nowMs)
+                .page(1, AccountHistory.Transfer.class, AccountHistory.Cursor.from(NOON + DAY_MS), 10);
+
+        assertThat(page.items()).map(AccountHistory.Transfer::key).containsExactly("right", "slow", "later");
+    }
+
+    @Test
     void aReturnToATimeThatIsStillAheadClosesNoDay() {
         oneGroup();
         transfer(NOON + 2 * DAY_MS, "far ahead", 100);
