@@ -284,6 +284,16 @@ class FixSessionTest {
                 "heart-3", "time left", () -> assertThat(leftMs).as("time left").isNegative());
     }
 
+    @Test
+    void aShorterDeadlineAtTheNextLogonIsNoStepBack() throws Exception {
+        firm.logOn(RESET).conversation().setDeadlines(sinceNs -> 1_600_000);
+        firm.buy("11=a").read("");
+        firm.replay = opened -> opened.setDeadlines(sinceNs -> 1_007_000);
+        firm.logOn("").read("");
+
+        KnownBug.expectFailure("plugs-6", "its deadline", () -> assertThat(firm.submitted.get(0).deadlineMs).as("its deadline").isEqualTo(1_600_000));
+    }
+
     /** Of a request with 5 s to live, which was stored and never applied. */
     private long timeLeftAtTheNextLogon(long awayMs, long stepBackMs) throws Exception {
         firm.logOn(RESET).conversation().setDeadlines(sinceNs -> 1_005_000);

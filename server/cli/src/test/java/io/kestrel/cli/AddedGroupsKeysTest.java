@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import io.kestrel.operations.Await;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Connections;
@@ -33,6 +35,12 @@ class AddedGroupsKeysTest {
                 assertThatThrownBy(() -> askForAKey(grown, "gone"))
                         .isInstanceOf(KestrelException.class)
                         .hasMessageContaining("key is revoked");
+
+                local.ok("add-instrument --instrument 9 --symbol EARLY --base 1 --quote 2 --tick 1 --lot 1 --matching-group 2");
+                assertThat(Await.until(TestCluster.PATIENCE, () -> !grown.node("matching-2-a").status(TestCluster.PATIENCE).inputs().isEmpty())).isTrue();
+                for (int attempt = 0; attempt < 10; attempt++) {
+                    assertThatThrownBy(() -> askForAKey(grown, "gone")).hasMessageContaining("key is revoked");
+                }
             }
         }
     }

@@ -259,6 +259,18 @@ class BrokerLoginsTest {
                 .isEqualTo(Outcome.ACCEPTED);
     }
 
+    @Test
+    void andAnySessionWhoseSecretIsNotKnown() {
+        long ticket = login(1_001, 1_100, ANN + 1, TAKE_OVER).session;
+        oms.submit(batch -> Submission.login(batch, 1, CAT + 1, 1, 1, TAKE_OVER));
+        oms.reports();
+
+        oms.apply(new OmsChange.Revoke(Identity.origin(Scope.BROKER, 7)));
+        assertThat(send(ticket, 1_001, 1)).containsExactly(Report.Kind.SESSION_ENDED);
+        oms.apply(new OmsChange.Revoke(Identity.origin(Scope.TRADE, 7)));
+        assertThat(oms.reports()).map(report -> report.kind + " " + report.account).contains("SESSION_ENDED 1");
+    }
+
     private void brokerComesAndGoes(long request) {
         send(login(1_001, 1_100, ANN + 1, TAKE_OVER).session, 1_001, request);
         oms.apply(new OmsChange.Revoke(BROKER));

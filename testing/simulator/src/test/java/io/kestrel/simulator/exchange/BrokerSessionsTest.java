@@ -1,5 +1,6 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.testkit.KnownBug;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
 import static io.kestrel.simulator.exchange.TradingFloor.OTHER;
 import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
@@ -308,7 +309,7 @@ class BrokerSessionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"nothing", "time", "disk"})
+    @ValueSource(strings = {"nothing", "revocation", "time", "disk"})
     void aBrokerPushesOutNoReportsUnlessTheyAreOldOrADiskIsShort(String cause) {
         TradingFloor floor = new TradingFloor(1, 64 << 10);
         Desk busy = ready(floor, PATIENT.withAccounts(200, 300));
@@ -322,6 +323,8 @@ class BrokerSessionsTest {
                     .filter(host -> !host.equals(leader))
                     .limit(1)
                     .forEach(host -> host.disk().setNearlyFull(true));
+        } else if (cause.equals("revocation")) {
+            floor.change(1, new OmsChange.Revoke(KEY.identity()));
         } else if (cause.equals("time")) {
             floor.world.hosts().forEach(SimHost::pause);
             floor.world.runFor(900 * World.SECONDS);
@@ -329,9 +332,30 @@ class BrokerSessionsTest {
         }
         floor.world.runFor(5 * World.SECONDS);
 
-        Desk other = ready(floor, PATIENT.withAccounts(400, 400).withResumeAfter(BrokerCursor.START));
+        Desk other = new Desk(floor, SimKeys.of(Scope.BROKER, "400-400"), PATIENT.withResumeAfter(BrokerCursor.START), WATCHED, OTHER);
+        floor.await("it is ready", other.session::isReady);
         floor.world.runFor(World.SECONDS);
-        assertThat(other.losses).isEqualTo(cause.equals("nothing") ? 0 : 1);
+        assertThat(other.losses).isEqualTo(cause.equals("time") || cause.equals("disk") ? 1 : 0);
+    }
+
+    @Test
+    void norDoItsFillsInAGroupWithoutBrokers() {
+        TradingFloor floor = new TradingFloor(2, 32 << 10);
+        TradingFloor.Seat maker = floor.logOn(FIRST_ACCOUNT, WATCHED);
+        Request large = TradingFloor.request(false, TimeInForce.GTC);
+        large.quantity = 1_000_000;
+        maker.session.send(large);
+        floor.await("it rests", () -> maker.answers.size() == 1);
+        Desk taker = new Desk(floor, SimKeys.of(Scope.BROKER, "200-200"), PATIENT, WATCHED);
+        floor.await("it is ready", taker.session::isReady);
+        IntStream.range(0, 5_000).forEach(order -> taker.order(200, true));
+        taker.awaitAnswers();
+        floor.world.runFor(3 * World.SECONDS);
+
+        Desk other = new Desk(floor, SimKeys.of(Scope.BROKER, "401-401"), PATIENT.withResumeAfter(BrokerCursor.START), WATCHED);
+        floor.await("it is ready", other.session::isReady);
+        floor.world.runFor(World.SECONDS);
+        KnownBug.expectFailure("plugs-4", "losses", () -> assertThat(other.losses).as("losses").isZero());
     }
 
     @Test

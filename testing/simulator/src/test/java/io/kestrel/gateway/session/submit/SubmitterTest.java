@@ -187,6 +187,16 @@ class SubmitterTest {
     }
 
     @Test
+    void aSlowPaceIsNotForgiven() {
+        Tuning tight = new Tuning(75, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 0, 1L << 30, 1L << 30);
+        Trader broker = new Trader(1_000_000, AccountShare.ofBroker(requireNonNull(gateway), tight, 1, 32));
+
+        trade(20);
+
+        assertThat(broker.applied / 20).as("requests a second").isBetween(450L, 750L);
+    }
+
+    @Test
     void theLongestClientOrderIdsCountThreeTimes() {
         AccountShare share = new AccountShare(requireNonNull(gateway), RETENTION_BYTES);
         long saved = share.savedRequests();
