@@ -14,6 +14,8 @@ the worst waits were 0.2 to 0.4 s, with at most 10 KB unread. In two whole audit
 A model that had not written the change found the check as strict: a gateway frozen for 1.15 s is a breach. But its plain staging still waited 0.95 s once, and the
 original wait has never been staged again, even with the old clients. So the cause is not proved, the bug stays listed, and no test can be expected to fail.
 
+Two later stagings, which were to measure each thread's wait for a core, ran out of time on a crowded host and gave no figures.
+
 **Test.** `audit/test_clients.py`.
 
 **A related lead.** A model that tested gateways saw all of 16,384 flooding traders closed as `unavailable`, on three cores with matching paused. Two more runs gave two causes. In one, 3,367 were closed because the gateway's backlogs

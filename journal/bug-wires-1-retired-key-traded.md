@@ -7,7 +7,7 @@ Found on real processes by a model that tested clients and guards.
 **Cause.** Order management knew only a key's serial. A retirement was enforced by the gateways, each when it next read the list.
 
 **Fix**, in rules 6. A login names its key's secret. Order management refuses a retired one, and the retirement's own entry ends its sessions, as a revocation's does. For watch keys it has the watchers ask again.
-A session that was opened before rules 6 started is still ended only by its gateway.
+That missed sessions from before rules 6: see [plugs-3](bug-plugs-3-retired-key-after-an-upgrade.md).
 
 A gateway could instead hold requests while its list is old. But the list is old after every outage of order management, so each would then last longer. That was not built.
 

@@ -291,7 +291,12 @@ class FixSessionTest {
         firm.replay = opened -> opened.setDeadlines(sinceNs -> 1_007_000);
         firm.logOn("").read("");
 
-        KnownBug.expectFailure("plugs-6", "its deadline", () -> assertThat(firm.submitted.get(0).deadlineMs).as("its deadline").isEqualTo(1_600_000));
+        KnownBug.expectFailure(
+                "plugs-6",
+                "its deadline",
+                () -> assertThat(firm.submitted.get(0).deadlineMs)
+                        .as("its deadline")
+                        .isEqualTo(1_600_000));
     }
 
     /** Of a request with 5 s to live, which was stored and never applied. */

@@ -169,9 +169,9 @@ public final class OmsMachine implements Machine {
         return matching.deadlinesAheadMs(matchingGroup);
     }
 
-    /** Whether a broker key has claimed any of its accounts. */
+    /** Whether a broker has ever logged on here. */
     public boolean hasBrokers() {
-        return sessions.brokers.hasClaims();
+        return sessions.brokers.hasHadAny();
     }
 
     public long openOrders() {

@@ -1,11 +1,11 @@
 package io.kestrel.cli;
 
-import io.kestrel.operations.Await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.growth.Growth;
 import io.kestrel.platform.Identity;
@@ -36,8 +36,15 @@ class AddedGroupsKeysTest {
                         .isInstanceOf(KestrelException.class)
                         .hasMessageContaining("key is revoked");
 
-                local.ok("add-instrument --instrument 9 --symbol EARLY --base 1 --quote 2 --tick 1 --lot 1 --matching-group 2");
-                assertThat(Await.until(TestCluster.PATIENCE, () -> !grown.node("matching-2-a").status(TestCluster.PATIENCE).inputs().isEmpty())).isTrue();
+                local.ok(
+                        "add-instrument --instrument 9 --symbol EARLY --base 1 --quote 2 --tick 1 --lot 1 --matching-group 2");
+                assertThat(Await.until(
+                                TestCluster.PATIENCE,
+                                () -> !grown.node("matching-2-a")
+                                        .status(TestCluster.PATIENCE)
+                                        .inputs()
+                                        .isEmpty()))
+                        .isTrue();
                 for (int attempt = 0; attempt < 10; attempt++) {
                     assertThatThrownBy(() -> askForAKey(grown, "gone")).hasMessageContaining("key is revoked");
                 }

@@ -47,6 +47,7 @@ import io.kestrel.replication.raft.Handovers;
 import io.kestrel.replication.raft.Lag;
 import io.kestrel.replication.raft.Replica;
 import io.kestrel.stream.BusAccess;
+import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outboxes;
 import io.kestrel.stream.apply.MachineAdapter;
@@ -182,7 +183,10 @@ public final class Node {
         program.awaitSetup();
         if (program.mayHaveBeenAdded()) {
             revocations.earlier.follow(
-                    new RevokedKeys(platform, config.members("oms-1"), key), program::isSetUp, platform.nanoTime());
+                    new RevokedKeys(platform, config.members("oms-1"), key),
+                    program::isSetUp,
+                    other -> proposer.propose(new LogCommand.Revoke(key.identity(), other), applied -> {}),
+                    platform.nanoTime());
         }
         return this;
     }
@@ -303,7 +307,7 @@ public final class Node {
     private void lookAtMachine(long nowNs) {
         if (replica.isMachineAtRest()) {
             program.survey(nowNs);
-            revocations.earlier.poll(nowNs);
+            revocations.earlier.poll(adapter, nowNs);
             rules.poll(nowNs);
             roll.poll(nowNs);
             program.lookAtMachine(nowNs, lead.isHeld());

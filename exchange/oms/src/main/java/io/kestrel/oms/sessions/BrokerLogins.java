@@ -86,8 +86,9 @@ public final class BrokerLogins {
         secrets = new ShortTable(state.sinceRules6, 2);
     }
 
-    public boolean hasClaims() {
-        return claims.size() > 0;
+    /** A revoked key's reports are still there. */
+    public boolean hasHadAny() {
+        return logins.get(0) > 0;
     }
 
     /** Whether only brokers may trade for the account. */
@@ -150,6 +151,8 @@ public final class BrokerLogins {
         for (int row = sessions.size() - 1; secret != 0 && row >= 0; row--) {
             if (secretsRowOf(row).stream().anyMatch(at -> secrets.get(at, SECRET) == secret)) {
                 end(row, Submission.RETIRED_SECRET);
+            } else if (secretsRowOf(row).isEmpty()) {
+                end(row, Logins.UNKNOWN_SECRET);
             }
         }
     }

@@ -28,6 +28,9 @@ public final class Logins {
     /** About how many accounts and orders one entry of the log goes through for a dead gateway. */
     static final int EXPIRY_WORK = 50_000;
 
+    /** Ends a session from before the sixth rules, which may be of a retired secret. Its client logs on again, and so shows which. */
+    static final Outcome UNKNOWN_SECRET = Outcome.GATEWAY_LOST;
+
     public final BrokerLogins brokers;
 
     private final OmsState state;
@@ -344,8 +347,10 @@ public final class Logins {
             if (ofWatchers && accounts.has(slot, Accounts.DESCRIBES_ORDERS)) {
                 // Its watchers then ask about their keys.
                 reporter.shutOut(Kind.SESSION_ENDED, accounts.getInt(slot, Accounts.ID), 0, Outcome.REVOKED_KEY);
-            } else if (!ofWatchers && secretOf(slot) == ofTraders && accounts.get(slot, Accounts.SESSION) != 0) {
-                expel(slot, Submission.RETIRED_SECRET);
+            } else if (!ofWatchers
+                    && (secretOf(slot) == ofTraders || secretOf(slot) == 0)
+                    && accounts.get(slot, Accounts.SESSION) != 0) {
+                expel(slot, secretOf(slot) == 0 ? UNKNOWN_SECRET : Submission.RETIRED_SECRET);
             }
         }
         brokers.onRetired(origin.secretNumberFor(Scope.BROKER));

@@ -268,7 +268,9 @@ class BrokerLoginsTest {
         oms.apply(new OmsChange.Revoke(Identity.origin(Scope.BROKER, 7)));
         assertThat(send(ticket, 1_001, 1)).containsExactly(Report.Kind.SESSION_ENDED);
         oms.apply(new OmsChange.Revoke(Identity.origin(Scope.TRADE, 7)));
-        assertThat(oms.reports()).map(report -> report.kind + " " + report.account).contains("SESSION_ENDED 1");
+        assertThat(oms.reports())
+                .map(report -> report.kind + " " + report.account)
+                .contains("SESSION_ENDED 1");
     }
 
     private void brokerComesAndGoes(long request) {

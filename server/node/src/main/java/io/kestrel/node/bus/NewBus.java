@@ -4,6 +4,7 @@ import io.kestrel.client.RevokedKeys;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.node.common.CommonParts;
 import io.kestrel.node.port.CallerSession;
+import io.kestrel.node.port.EarlierRevocations;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
@@ -87,12 +88,7 @@ final class NewBus {
         asksFirst = mustAskFirst(mayServeReaders());
         if (asking.isKnown() && nowNs - comparedNs >= COMPARE_NS) {
             comparedNs = nowNs;
-            List<Identity> lacking = asking.all().stream()
-                    .filter(other -> other.reachesReplicas() && Identity.isSubject(other.subject()))
-                    .filter(other -> !adapter.revoked().contains(other))
-                    .limit(Math.max(
-                            0, MachineAdapter.MAX_REVOKED - adapter.revoked().size()))
-                    .toList();
+            List<Identity> lacking = EarlierRevocations.lacking(asking, adapter);
             lacking.forEach(other -> proposer.propose(new LogCommand.Revoke(key.identity(), other), applied -> {}));
             done = lacking.isEmpty() && !isWaiting() && setUp && consumers.isRecalled();
         }

@@ -35,8 +35,8 @@ final class ReportRetention {
     }
 
     /** Every member does it, so that a later leader knows the ages too. */
-    void poll(boolean hasClaims, long nowNs) {
-        hasBrokers = hasClaims;
+    void poll(boolean hasHadBrokers, long nowNs) {
+        hasBrokers = hasHadBrokers;
         if (ends.isEmpty() || nowNs - ends.getLast().seenNs >= NOTE_EVERY_NS) {
             ends.add(new End(reports.lastId(), nowNs));
             while (nowNs - ends.getFirst().seenNs >= YOUNG_NS) {

@@ -1,6 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import io.kestrel.testkit.KnownBug;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
 import static io.kestrel.simulator.exchange.TradingFloor.OTHER;
 import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
@@ -30,6 +29,7 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -332,7 +332,12 @@ class BrokerSessionsTest {
         }
         floor.world.runFor(5 * World.SECONDS);
 
-        Desk other = new Desk(floor, SimKeys.of(Scope.BROKER, "400-400"), PATIENT.withResumeAfter(BrokerCursor.START), WATCHED, OTHER);
+        Desk other = new Desk(
+                floor,
+                SimKeys.of(Scope.BROKER, "400-400"),
+                PATIENT.withResumeAfter(BrokerCursor.START),
+                WATCHED,
+                OTHER);
         floor.await("it is ready", other.session::isReady);
         floor.world.runFor(World.SECONDS);
         assertThat(other.losses).isEqualTo(cause.equals("time") || cause.equals("disk") ? 1 : 0);
@@ -352,10 +357,12 @@ class BrokerSessionsTest {
         taker.awaitAnswers();
         floor.world.runFor(3 * World.SECONDS);
 
-        Desk other = new Desk(floor, SimKeys.of(Scope.BROKER, "401-401"), PATIENT.withResumeAfter(BrokerCursor.START), WATCHED);
+        Desk other = new Desk(
+                floor, SimKeys.of(Scope.BROKER, "401-401"), PATIENT.withResumeAfter(BrokerCursor.START), WATCHED);
         floor.await("it is ready", other.session::isReady);
         floor.world.runFor(World.SECONDS);
-        KnownBug.expectFailure("plugs-4", "losses", () -> assertThat(other.losses).as("losses").isZero());
+        KnownBug.expectFailure(
+                "plugs-4", "losses", () -> assertThat(other.losses).as("losses").isZero());
     }
 
     @Test

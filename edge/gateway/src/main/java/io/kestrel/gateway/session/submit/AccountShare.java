@@ -29,7 +29,7 @@ public final class AccountShare {
     /** However few reports are retained, an account has 10,000 requests a second. */
     private static final long MOST_REQUEST_NS = SECOND_NS / 10_000;
 
-    /** The longest that a round of its requests, cancels included, waits for this share. */
+    /** The longest that a round of its requests, cancels included, waits for this share, unless it is a broker's that is slowed. */
     private static final long MOST_REQUEST_DEBT_NS = SECOND_NS / 5;
 
     /** A trader who was sent away and comes back may know no other gateway, and is left alone for this long. */
@@ -57,7 +57,7 @@ public final class AccountShare {
         this.requestNs = Math.max(
                 1, (long) (slowdown * Math.min(MOST_REQUEST_NS, RETENTION_PERIOD_NS / burstRequests)) / weight);
         this.burstNs = Math.max(5 * SECOND_NS, Math.min(RETENTION_PERIOD_NS, burstRequests * requestNs));
-        this.requests = new Allowance(platform.nanoTime(), burstNs, MOST_REQUEST_DEBT_NS);
+        this.requests = new Allowance(platform.nanoTime(), burstNs, (long) (slowdown * MOST_REQUEST_DEBT_NS));
         this.countedNs = platform.nanoTime();
         this.staysUntilNs = countedNs;
         this.platform = platform;
