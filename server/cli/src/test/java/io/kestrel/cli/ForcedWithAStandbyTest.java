@@ -16,6 +16,28 @@ class ForcedWithAStandbyTest {
     private Path dir;
 
     @Test
+    void aLedgerWithChangesThatWereGivenUpGetsNoneOfTheSurvivorsTrades() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            Disks disks = new Disks(local, dir);
+            local.ok("deposit --account 20 --asset 0 --amount 100 --id in");
+            Path stale = disks.copyOf("oms-1-a");
+            local.ok("stop bus-1-a");
+            SitesTest.confirm(local, PAYOUT);
+            SitesTest.awaitFarRecord(local);
+            local.ok("stop keeper-standby");
+            local.ok("stop oms-1-a");
+            local.ok("start bus-1-a");
+            local.leaderOf("bus-1");
+            disks.force("oms-1-a", stale);
+            local.ok(Tapes.load(dir, 200, 1));
+            local.ok("start keeper-standby");
+
+            assertThat(Await.until(TestCluster.PATIENCE, () -> local.run("status").out().contains("promoted; its ledger cannot be filled"))).isTrue();
+            assertThat(KeeperFaultsTest.number(local.process("ledger-standby-1").node(), "SELECT COUNT(*) FROM trades")).isZero();
+        }
+    }
+
+    @Test
     void theKeeperFollowsTheSurvivorsRequestsAndItsSiteCanBePromoted() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
             Disks disks = new Disks(local, dir);

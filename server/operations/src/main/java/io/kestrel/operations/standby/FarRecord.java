@@ -1,5 +1,6 @@
 package io.kestrel.operations.standby;
 
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -66,22 +67,24 @@ final class FarRecord implements Closeable {
     }
 
     /** Takes each stream a little further. Returns whether any could go on at once. A {@link KestrelException} says that only the serving ledgers could give it more. */
-    boolean step() throws IOException, SQLException {
+    boolean step() throws IOException, SQLException { return step(!mayHaveAnotherHistory()); }
+
+private boolean step(boolean posts) throws IOException, SQLException {
         boolean more = false;
         KestrelException silence = null;
         boolean syncs = System.nanoTime() - syncedNs >= SYNC_NS;
         syncedNs = syncs ? System.nanoTime() : syncedNs;
-        for (String stream : copy.streams().keySet()) {
-            if (isRecorded(stream)) {
+        // Changes come first, so no trade is posted if they fail.
+for (String stream : new TreeSet<>(copy.streams().keySet())) { if (isRecorded(stream)) {
                 Stretches source = sourceOf(stream);
                 Position before = endOf(stream);
                 long beforeId = before.id();
                 long wantedId = source.reel.end();
                 if (source.has(before)) {
-                    if (source.hasAfter(beforeId)) {
+                    if (posts && source.hasAfter(beforeId)) {
                         post(stream, source.after(beforeId));
                     }
-                } else if (beforeId < source.reel.start() || endsInAnEarlierLife(stream)) {
+                } else if (posts && (beforeId < source.reel.start() || endsInAnEarlierLife(stream))) {
                     try {
                         copyHistory(stream, source.reel.start());
                     } catch (KestrelException e) {
@@ -107,14 +110,26 @@ final class FarRecord implements Closeable {
     /** Takes each stream as far as it can go. */
     void finish() throws IOException, SQLException {
         for (boolean more = true; more; ) {
-            more = step();
+            more = step(true);
         }
+    }
+
+    /** If one stream's rows are not the copy's, the others get nothing from it, or an older copy's promotion would join two histories. */
+    boolean mayHaveAnotherHistory() throws IOException, SQLException {
+        for (String stream : copy.streams().keySet()) {
+            if (tables.containsKey(stream)) {
+                Position end = endOf(stream);
+                if (end.id() >= sourceOf(stream).reel.start() && !sourceOf(stream).has(end)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Says why the ledger and the copy together do not make the whole record up to the cut, or nothing. */
     String flaw() throws IOException, SQLException {
-        for (String stream : copy.streams().keySet()) {
-            if (isRecorded(stream) && !sourceOf(stream).has(endOf(stream))) {
+        for (String stream : new TreeSet<>(copy.streams().keySet())) { if (isRecorded(stream) && !sourceOf(stream).has(endOf(stream))) {
                 long id = endOf(stream).id();
                 Reel<Block> reel = sourceOf(stream).reel;
                 return id < reel.start() || id > reel.end() || endsInAnEarlierLife(stream)
