@@ -1,5 +1,6 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.operations.site.RecordHandover;
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterFile;
@@ -86,6 +87,7 @@ public final class Restorer {
         } else {
             ledgers.restore();
         }
+new RecordHandover(old).onRestore();
     }
 
     private boolean isPromotion() {

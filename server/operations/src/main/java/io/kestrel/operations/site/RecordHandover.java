@@ -25,16 +25,34 @@ public record RecordHandover(Cluster cluster) {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     public boolean isPending(Bus bus) {
-        if (!followsASwitchover()) {
+        if (!followsASwitchover() || isNoted()) {
             return false;
         }
-        List<String> cursors = bus.call(new BusCall.Describe(Streams.trades(1)), PATIENCE).consumers().stream()
-                .map(BusCall.Cursor::consumer)
-                .toList();
-        return !cursors.contains(Ledgers.cursorOf(firstLedger().name()))
-                && cluster.config().sites().waiting().stream()
-                        .anyMatch(node -> node.group().equals(NodeConfig.LEDGER)
-                                && cursors.contains(Ledgers.cursorOf(node.name())));
+        List<String> cursors = cursorsOn(bus);
+        return !cursors.contains(Ledgers.cursorOf(firstLedger().name())) && includeAnOldLedgers(cursors);
+    }
+
+    /** A restore gives this site the record, but can bring the old site's cursors back with its backup. */
+    public void onRestore() throws IOException {
+        if (followsASwitchover()) {
+            note();
+        }
+    }
+
+    /** Once the handover is done, they would only hold the trim. */
+    public void retireOldCursors() {
+        if (isNoted() && includeAnOldLedgers(cursorsOn(cluster.bus()))) {
+            new SiteSteps(cluster).retireOtherLedgers();
+        }
+    }
+
+    private static List<String> cursorsOn(Bus bus) {
+        return bus.call(new BusCall.Describe(Streams.trades(1)), PATIENCE).consumers().stream().map(BusCall.Cursor::consumer).toList();
+    }
+
+    private boolean includeAnOldLedgers(List<String> cursors) {
+        return cluster.config().sites().waiting().stream()
+                .anyMatch(node -> node.group().equals(NodeConfig.LEDGER) && cursors.contains(Ledgers.cursorOf(node.name())));
     }
 
     /** The first ledger would register itself, and take all that has been trimmed for lost. */
