@@ -35,13 +35,15 @@ class RestoredOntoEmptyLedgersTest {
             String restoresDay = statementOfADayThatEndsNow();
             List<String> given = local.ok(restoresDay);
             Run lost = local.run(lostDay);
+Run dayAfter = local.run(lostDay.replaceFirst("--date [^ ]+ ", ""));
 
             local.ok("stop ledger-1");
             local.ok("restore --record-only --from " + dir.resolve("new"));
             local.ok("up");
 
             assertAll(
-                    () -> lost.failedWith(1, "since ledgers were lost too"),
+                    () -> dayAfter.failedWith(1, "since ledgers were lost too"),
+() -> lost.failedWith(1, "since ledgers were lost too"),
                     () -> assertThat(local.ok(restoresDay)).isEqualTo(given));
             local.ok("verify");
         }

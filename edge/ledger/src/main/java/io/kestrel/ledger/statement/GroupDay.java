@@ -137,7 +137,10 @@ final class GroupDay implements Replay.Visitor {
             undecided |= mayBeRight && timeMs >= (started ? day.endMs : day.startMs);
             return;
         }
-        started |= timeMs >= day.startMs;
+        if (!started && timeMs >= day.startMs && replay.hasMetUnproved()) {
+// It opens with what the day before cannot prove.
+lack = replay.lack(); }
+started |= timeMs >= day.startMs;
         ended = timeMs >= day.endMs;
         dated |= !ended;
         if (ended) {

@@ -271,7 +271,10 @@ final class Replay {
         return accounts;
     }
 
-    /** Null if the balances so far are known. */
+    /** Whether rows before the next opening may be lost with their ledgers. */
+boolean hasMetUnproved() { return metUnproved; }
+
+/** Null if the balances so far are known. */
     @Nullable
     Lack lack() {
         return lack;
