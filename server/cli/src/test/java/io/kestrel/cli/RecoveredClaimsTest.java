@@ -50,11 +50,29 @@ class RecoveredClaimsTest {
         }
     }
 
-    private static void claim(TestCluster local) throws IOException {
+    @Test
+    void aForcedAdmissionKeepsOneThatOnlyAnotherGroupShows() throws Exception {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
+            Disks disks = new Disks(local, dir);
+            Path stale = disks.copyOf("oms-1-a");
+            local.ok("stop bus-1-a");
+            claim(local, "1-20");
+            local.ok("stop oms-1-a");
+            local.ok("start bus-1-a");
+            local.leaderOf("bus-1");
+
+            disks.force("oms-1-a", stale);
+            assertClaimed(local);
+        }
+    }
+
+    private static void claim(TestCluster local) throws IOException { claim(local, "1-5"); }
+
+    private static void  claim(TestCluster local, String accounts) throws IOException {
         try (Cluster cluster = local.open()) {
             Broker.connect(
                             cluster.config().gatewayAddresses(),
-                            Keys.parse(local.ok("key broker 1-5").get(0)),
+                            Keys.parse(local.ok("key broker " + accounts).get(0)),
                             Tls.NONE,
                             BrokerOptions.DEFAULT,
                             new BrokerListener() {})

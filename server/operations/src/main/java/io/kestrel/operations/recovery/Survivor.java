@@ -1,5 +1,8 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.client.OmsClient;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -32,7 +35,8 @@ import java.util.stream.Stream;
 
 /** Admits a member of a group that has lost its majority, unless the rest of the cluster shows that it lacks entries. */
 public final class Survivor {
-    private static final Duration CALL = Duration.ofSeconds(30);
+    private static final int CLAIMS_SINCE_RULES = 6;
+private static final Duration CALL = Duration.ofSeconds(30);
     private static final Duration REHEARSAL = Duration.ofMinutes(10);
 
     private final Cluster cluster;
@@ -53,7 +57,7 @@ public final class Survivor {
     /** The keys that the rest of the cluster knows to be revoked. */
     private final Set<Identity> revoked = new LinkedHashSet<>();
 
-    /** The broker keys whose first logons are among the lost changes. */
+    /** The broker keys whose first logons are among the lost changes, or known to another group. */
     private final Set<Identity> claims = new LinkedHashSet<>();
 
     public Survivor(Cluster cluster, String name, Consumer<String> report) {
@@ -140,11 +144,11 @@ public final class Survivor {
     private void collectRevocations(ClusterStatus status) {
         for (String oms : wiring.ofKind("oms")) {
             if (status.leader(oms).isPresent()) {
-                revoked.addAll(cluster.venue()
-                        .groups()
-                        .get(Streams.source(oms) - 1)
-                        .within(CALL)
-                        .revocations());
+                OmsClient other = cluster.venue().groups().get(Streams.source(oms) - 1).within(CALL);
+revoked.addAll(other.revocations());
+if (Streams.kind(group).equals("oms") && other.venue().rulesVersion() >= CLAIMS_SINCE_RULES) {
+ claims.addAll(other.query(new OmsCall.GetClaims(), OmsReply.Claims.class).keys());
+}
             } else if (!oms.equals(group) && others.isEmpty()) {
                 report.accept(oms + " has no leader to say which keys are revoked; run setup once it has one");
             }
