@@ -5,7 +5,7 @@ When a later backup's record was restored too, the statement of the restore's ow
 
 **Cause.** A restore's jump counted as empty once every ledger had answered, even if all of them had just been filled from the backup. Yet a backup could still fill it.
 
-**Fix.** The restore decides whether the record is whole (`RecordProof`): it reaches the end that order management or else the bus knows, or every ledger has rows from after the backup.
+**Fix.** The restore decides whether the record is whole (`RecordProof`): it reaches the end that order management or else the bus knows.
 Otherwise, and in every promotion, the jump is stored as `unproved`. A day that only the restore's opening ends then fails. No backup fills such a gap, though other ledgers do, since statements ask them all.
 
 | Other option | Why not |

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.operations.Await;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,8 +33,12 @@ class ForcedWithAStandbyTest {
             local.ok(Tapes.load(dir, 200, 1));
             local.ok("start keeper-standby");
 
-            assertThat(Await.until(TestCluster.PATIENCE, () -> local.run("status").out().contains("promoted; its ledger cannot be filled"))).isTrue();
-            assertThat(KeeperFaultsTest.number(local.process("ledger-standby-1").node(), "SELECT COUNT(*) FROM trades")).isZero();
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> local.run("status").out().contains("promoted; its ledger cannot be filled")))
+                    .isTrue();
+            assertThat(KeeperFaultsTest.number(local.process("ledger-standby-1").node(), "SELECT COUNT(*) FROM trades"))
+                    .isZero();
         }
     }
 

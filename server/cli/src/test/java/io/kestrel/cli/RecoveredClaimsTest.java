@@ -66,9 +66,11 @@ class RecoveredClaimsTest {
         }
     }
 
-    private static void claim(TestCluster local) throws IOException { claim(local, "1-5"); }
+    private static void claim(TestCluster local) throws IOException {
+        claim(local, "1-5");
+    }
 
-    private static void  claim(TestCluster local, String accounts) throws IOException {
+    private static void claim(TestCluster local, String accounts) throws IOException {
         try (Cluster cluster = local.open()) {
             Broker.connect(
                             cluster.config().gatewayAddresses(),

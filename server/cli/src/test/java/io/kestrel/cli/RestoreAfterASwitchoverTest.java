@@ -1,14 +1,15 @@
 package io.kestrel.cli;
 
-import org.agrona.IoUtil;
-import io.kestrel.protocol.BusCall;
-import io.kestrel.operations.Cluster;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.nio.file.Path;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.protocol.BusCall;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RestoreAfterASwitchoverTest {
     @Test
@@ -29,7 +30,9 @@ class RestoreAfterASwitchoverTest {
             local.ok("repair-bus --consumers-from " + backup);
 
             try (Cluster cluster = local.open()) {
-                assertThat(cluster.bus().call(new BusCall.Describe("trades-1"), TestCluster.PATIENCE).consumers())
+                assertThat(cluster.bus()
+                                .call(new BusCall.Describe("trades-1"), TestCluster.PATIENCE)
+                                .consumers())
                         .map(BusCall.Cursor::consumer)
                         .doesNotContain("ledger-1")
                         .anyMatch(name -> name.endsWith("ledger-standby-1"));

@@ -12,15 +12,20 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoredOntoEmptyLedgersTest {
-    @Test
-    void aLostDayFailsAndALaterBackupChangesNoOther(@TempDir Path dir) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostDayFailsAndALaterBackupChangesNoOther(boolean hasOldLedger, @TempDir Path dir) throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
             local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
             local.ok("backup --hold-ms 1000 --to " + dir.resolve("old"));
+            local.ok("deposit --account 2 --asset 0 --amount 1 --id later");
+            local.ok("verify");
+            Path oldLedger = new Disks(local, dir).copyOf("ledger-1");
             local.ok("withdraw --account 1 --asset 0 --amount 300 --id payout");
             String lostDay = statementOfADayThatEndsNow();
             assertThat(local.ok(lostDay)).anyMatch(line -> line.contains("payout"));
@@ -29,21 +34,24 @@ class RestoredOntoEmptyLedgersTest {
             for (String node : List.of("oms-1-a", "matching-1-a", "bus-1-a", "ledger-1")) {
                 new Disks(local, dir).erase(node);
             }
+            if (hasOldLedger) {
+                new Disks(local, dir).putBack("ledger-1", oldLedger);
+            }
             local.ok("restore --bus-lost --accept-data-loss --generation 2 --from " + dir.resolve("old"));
             local.ok("up");
             local.ok("repair-bus --consumers-from " + dir.resolve("old"));
             String restoresDay = statementOfADayThatEndsNow();
             List<String> given = local.ok(restoresDay);
             Run lost = local.run(lostDay);
-Run dayAfter = local.run(lostDay.replaceFirst("--date [^ ]+ ", ""));
+            Run dayAfter = local.run(lostDay.replaceFirst("--date [^ ]+ ", ""));
 
             local.ok("stop ledger-1");
             local.ok("restore --record-only --from " + dir.resolve("new"));
             local.ok("up");
 
             assertAll(
-                    () -> dayAfter.failedWith(1, "since ledgers were lost too"),
-() -> lost.failedWith(1, "since ledgers were lost too"),
+                    () -> dayAfter.failedWith(1, "and nothing proves otherwise"),
+                    () -> lost.failedWith(1, "and nothing proves otherwise"),
                     () -> assertThat(local.ok(restoresDay)).isEqualTo(given));
             local.ok("verify");
         }

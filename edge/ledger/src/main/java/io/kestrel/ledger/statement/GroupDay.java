@@ -138,9 +138,10 @@ final class GroupDay implements Replay.Visitor {
             return;
         }
         if (!started && timeMs >= day.startMs && replay.hasMetUnproved()) {
-// It opens with what the day before cannot prove.
-lack = replay.lack(); }
-started |= timeMs >= day.startMs;
+            // It opens with what the day before cannot prove.
+            lack = replay.lack();
+        }
+        started |= timeMs >= day.startMs;
         ended = timeMs >= day.endMs;
         dated |= !ended;
         if (ended) {

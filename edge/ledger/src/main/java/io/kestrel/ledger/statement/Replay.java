@@ -272,9 +272,11 @@ final class Replay {
     }
 
     /** Whether rows before the next opening may be lost with their ledgers. */
-boolean hasMetUnproved() { return metUnproved; }
+    boolean hasMetUnproved() {
+        return metUnproved;
+    }
 
-/** Null if the balances so far are known. */
+    /** Null if the balances so far are known. */
     @Nullable
     Lack lack() {
         return lack;
@@ -347,7 +349,7 @@ boolean hasMetUnproved() { return metUnproved; }
             if (metUnproved && lack == null) {
                 lack = new Lack(
                         "the record may lack entries that oms-" + outline.group + " applied before it was restored at "
-                                + Instant.ofEpochMilli(change.timeMs()) + ", since ledgers were lost too",
+                                + Instant.ofEpochMilli(change.timeMs()) + ", and nothing proves otherwise",
                         false);
             }
         }

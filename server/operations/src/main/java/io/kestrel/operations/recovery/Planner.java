@@ -103,7 +103,7 @@ public final class Planner {
                 false,
                 tails,
                 busTails,
-                new RecordProof(cluster, backup, remains, standby).holds(heard, tails));
+                new RecordProof(cluster, remains, standby).holds(heard, tails));
         if (plan.losesData()) {
             saveUnconsumed(remains, Restorer.asideOf(cluster, plan).resolve("bus"));
         }
@@ -133,7 +133,7 @@ public final class Planner {
                     true,
                     Map.of(),
                     List.of(),
-                    new RecordProof(cluster, backup, remains, standby).holds(heard, Map.of()));
+                    new RecordProof(cluster, remains, standby).holds(heard, Map.of()));
         }
     }
 

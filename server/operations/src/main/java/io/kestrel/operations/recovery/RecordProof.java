@@ -1,18 +1,13 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.client.KestrelException;
-import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
-import io.kestrel.operations.LedgerRecord;
 import io.kestrel.protocol.Position;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
-/** Whether a restore still has all the rows with which a statement can have been given. */
-record RecordProof(Cluster cluster, Backup backup, Remains remains, StandbyLedger standby) {
+/** Whether a restore still has all the rows with which a statement can have been given. The ledgers alone prove nothing, as they may be old copies. */
+record RecordProof(Cluster cluster, Remains remains, StandbyLedger standby) {
     /** {@code busTails} is empty if the bus is lost. */
     boolean holds(Map<String, LastWord.Heard> heard, Map<String, Position> busTails) throws IOException {
         for (String stream : Ledgers.streams(cluster.config())) {
@@ -21,30 +16,10 @@ record RecordProof(Cluster cluster, Backup backup, Remains remains, StandbyLedge
                     ? busTails.get(stream)
                     : sender.positions().output(stream).last();
             if (end == null || Math.max(remains.postedId(stream), standby.lastId(stream)) < end.id()) {
-                return everyLedgerHasOutlivedTheBackup();
+                return false;
             }
         }
         return true;
-    }
-
-    /** One that ends just where the backup does may have been filled from it. */
-    private boolean everyLedgerHasOutlivedTheBackup() throws IOException {
-        Set<NodeConfig> unproved = new HashSet<>();
-        Set<NodeConfig> beyond = new HashSet<>();
-        try {
-            for (String stream : Ledgers.streams(cluster.config())) {
-                long savedId = backup.positionsOf(senderOf(stream))
-                        .output(stream)
-                        .last()
-                        .id();
-                for (NodeConfig ledger : Ledgers.posting(cluster.config(), stream)) {
-                    (LedgerRecord.endIn(cluster, ledger, stream).id() > savedId ? beyond : unproved).add(ledger);
-                }
-            }
-        } catch (KestrelException unreadable) {
-            return false;
-        }
-        return beyond.containsAll(unproved);
     }
 
     private String senderOf(String stream) {

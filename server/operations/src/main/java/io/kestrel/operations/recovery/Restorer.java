@@ -1,6 +1,5 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.operations.site.RecordHandover;
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterFile;
@@ -13,6 +12,7 @@ import io.kestrel.operations.Creation;
 import io.kestrel.operations.DurableFiles;
 import io.kestrel.operations.process.DataDisks;
 import io.kestrel.operations.process.NodeProcess;
+import io.kestrel.operations.site.RecordHandover;
 import io.kestrel.operations.site.StandbyNote;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Identity;
@@ -87,7 +87,7 @@ public final class Restorer {
         } else {
             ledgers.restore();
         }
-new RecordHandover(old).onRestore();
+        new RecordHandover(old).onRestore();
     }
 
     private boolean isPromotion() {

@@ -1,12 +1,10 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.protocol.OmsReply;
-import io.kestrel.protocol.OmsCall;
-import io.kestrel.client.OmsClient;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
+import io.kestrel.client.OmsClient;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Await;
@@ -16,6 +14,8 @@ import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.Positions;
@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 /** Admits a member of a group that has lost its majority, unless the rest of the cluster shows that it lacks entries. */
 public final class Survivor {
     private static final int CLAIMS_SINCE_RULES = 6;
-private static final Duration CALL = Duration.ofSeconds(30);
+    private static final Duration CALL = Duration.ofSeconds(30);
     private static final Duration REHEARSAL = Duration.ofMinutes(10);
 
     private final Cluster cluster;
@@ -144,11 +144,13 @@ private static final Duration CALL = Duration.ofSeconds(30);
     private void collectRevocations(ClusterStatus status) {
         for (String oms : wiring.ofKind("oms")) {
             if (status.leader(oms).isPresent()) {
-                OmsClient other = cluster.venue().groups().get(Streams.source(oms) - 1).within(CALL);
-revoked.addAll(other.revocations());
-if (Streams.kind(group).equals("oms") && other.venue().rulesVersion() >= CLAIMS_SINCE_RULES) {
- claims.addAll(other.query(new OmsCall.GetClaims(), OmsReply.Claims.class).keys());
-}
+                OmsClient other =
+                        cluster.venue().groups().get(Streams.source(oms) - 1).within(CALL);
+                revoked.addAll(other.revocations());
+                if (Streams.kind(group).equals("oms") && other.venue().rulesVersion() >= CLAIMS_SINCE_RULES) {
+                    claims.addAll(other.query(new OmsCall.GetClaims(), OmsReply.Claims.class)
+                            .keys());
+                }
             } else if (!oms.equals(group) && others.isEmpty()) {
                 report.accept(oms + " has no leader to say which keys are revoked; run setup once it has one");
             }

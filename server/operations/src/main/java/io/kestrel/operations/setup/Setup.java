@@ -48,7 +48,8 @@ public final class Setup {
     public static void registerConsumers(Cluster cluster) {
         if (!new RecordHandover(cluster).isPending(cluster.bus())) {
             registerAllConsumers(cluster);
-new RecordHandover(cluster).retireOldCursors(); }
+            new RecordHandover(cluster).retireOldCursors();
+        }
     }
 
     public static void registerAllConsumers(Cluster cluster) {

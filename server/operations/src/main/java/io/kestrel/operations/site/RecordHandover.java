@@ -47,12 +47,15 @@ public record RecordHandover(Cluster cluster) {
     }
 
     private static List<String> cursorsOn(Bus bus) {
-        return bus.call(new BusCall.Describe(Streams.trades(1)), PATIENCE).consumers().stream().map(BusCall.Cursor::consumer).toList();
+        return bus.call(new BusCall.Describe(Streams.trades(1)), PATIENCE).consumers().stream()
+                .map(BusCall.Cursor::consumer)
+                .toList();
     }
 
     private boolean includeAnOldLedgers(List<String> cursors) {
         return cluster.config().sites().waiting().stream()
-                .anyMatch(node -> node.group().equals(NodeConfig.LEDGER) && cursors.contains(Ledgers.cursorOf(node.name())));
+                .anyMatch(node ->
+                        node.group().equals(NodeConfig.LEDGER) && cursors.contains(Ledgers.cursorOf(node.name())));
     }
 
     /** The first ledger would register itself, and take all that has been trimmed for lost. */

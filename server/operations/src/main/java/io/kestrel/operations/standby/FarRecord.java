@@ -1,6 +1,5 @@
 package io.kestrel.operations.standby;
 
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
@@ -25,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Fills the standby site's first ledger, which does not run, from a copy's own output. What came before that is read from the serving
@@ -67,15 +67,18 @@ final class FarRecord implements Closeable {
     }
 
     /** Takes each stream a little further. Returns whether any could go on at once. A {@link KestrelException} says that only the serving ledgers could give it more. */
-    boolean step() throws IOException, SQLException { return step(!mayHaveAnotherHistory()); }
+    boolean step() throws IOException, SQLException {
+        return step(!mayHaveAnotherHistory());
+    }
 
-private boolean step(boolean posts) throws IOException, SQLException {
+    private boolean step(boolean posts) throws IOException, SQLException {
         boolean more = false;
         KestrelException silence = null;
         boolean syncs = System.nanoTime() - syncedNs >= SYNC_NS;
         syncedNs = syncs ? System.nanoTime() : syncedNs;
         // Changes come first, so no trade is posted if they fail.
-for (String stream : new TreeSet<>(copy.streams().keySet())) { if (isRecorded(stream)) {
+        for (String stream : new TreeSet<>(copy.streams().keySet())) {
+            if (isRecorded(stream)) {
                 Stretches source = sourceOf(stream);
                 Position before = endOf(stream);
                 long beforeId = before.id();
@@ -119,7 +122,8 @@ for (String stream : new TreeSet<>(copy.streams().keySet())) { if (isRecorded(st
         for (String stream : copy.streams().keySet()) {
             if (tables.containsKey(stream)) {
                 Position end = endOf(stream);
-                if (end.id() >= sourceOf(stream).reel.start() && !sourceOf(stream).has(end)) {
+                if (end.id() >= sourceOf(stream).reel.start()
+                        && !sourceOf(stream).has(end)) {
                     return true;
                 }
             }
@@ -129,7 +133,8 @@ for (String stream : new TreeSet<>(copy.streams().keySet())) { if (isRecorded(st
 
     /** Says why the ledger and the copy together do not make the whole record up to the cut, or nothing. */
     String flaw() throws IOException, SQLException {
-        for (String stream : new TreeSet<>(copy.streams().keySet())) { if (isRecorded(stream) && !sourceOf(stream).has(endOf(stream))) {
+        for (String stream : new TreeSet<>(copy.streams().keySet())) {
+            if (isRecorded(stream) && !sourceOf(stream).has(endOf(stream))) {
                 long id = endOf(stream).id();
                 Reel<Block> reel = sourceOf(stream).reel;
                 return id < reel.start() || id > reel.end() || endsInAnEarlierLife(stream)

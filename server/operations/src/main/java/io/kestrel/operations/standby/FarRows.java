@@ -65,7 +65,9 @@ public final class FarRows implements RecordSource, AutoCloseable {
             Copy copy = replay(folder);
             if (copy != null) {
                 try (FarRecord record = new FarRecord(copy, ledger, database, cluster, List.of())) {
-                    if (!record.mayHaveAnotherHistory()) { record.finish(); }
+                    if (!record.mayHaveAnotherHistory()) {
+                        record.finish();
+                    }
                 } finally {
                     copy.discard();
                 }
