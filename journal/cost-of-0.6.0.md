@@ -29,6 +29,13 @@ The fixes before S15 cost nothing that shows. [Waiting for a majority's digest](
 The guard of the state's memory was timed with its neighbouring fixes to replication (d28089dc against 015b417b), on a host too busy to show a cost. Matching alone took 2.9, 3.8 and 4.3 million requests a second before, and 4.6, 4.5 and 4.2 after.
 With leaders killed, a trade's p50 was 26.9, 30.1 and 19.1 before, and 17.2, 11.4 and 93.0 after.
 
+The fixes through heart-3, D4, J17 and admin-3 were timed on a host that withheld much processor time, which explains the results better than the code does. The cluster used 0.1 to 0.7 cores more.
+
+| Code | A trade's p50, ms | p99, ms | Processor time withheld, s | The cluster's cores |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 15.4, 9.1, 10.5 | 40, 20, 38 | 105, 34, 40 | 15.5, 15.3, 15.4 |
+| With those fixes | 16.9, 20.3, 9.2 | 36, 42, 20 | 68, 62, 3 | 15.6, 16.0, 16.1 |
+
 ## Availability
 
 A model that wrote none of the fixes compared the manual with 0.5.0's promises.
@@ -42,3 +49,7 @@ A model that wrote none of the fixes compared the manual with 0.5.0's promises.
 | Deadlines | An order in doubt expires early |
 | D30, D22 | A `publish` key's stream while `oms-1` has no leader, and copying between ledgers while all order management is away |
 | The API's history | Trades, candles and tickers, once an order-management group has had no leader for 10 s |
+| D4 | A broker key beyond 140,000 requests a second, once its burst is spent |
+| spine-3 | New orders of every order-management group, while one is short of room |
+| vault-8 | A restore or a forced admission of order management, until the standby answers or is given up |
+| cellar-1 | The statement of a day whose end was lost with the ledgers |
