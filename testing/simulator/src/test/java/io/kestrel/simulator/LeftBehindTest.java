@@ -10,6 +10,9 @@ import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Restarts and long waits leave nothing behind. */
@@ -48,6 +51,8 @@ class LeftBehindTest {
             scenario.isolateFromPeers(behind);
             scenario.world.network().linksOf(behind.host()).forEach(SimLink::reset);
             scenario.trade(500);
+            // So long does the leader keep its log for a member that is away.
+            scenario.waitSeconds(8);
             scenario.snapshot(leader);
             scenario.world.network().mendAll();
             scenario.awaitLog(behind, "installed a snapshot");
@@ -63,6 +68,30 @@ class LeftBehindTest {
             scenario.exchange.await(
                     "it keeps up", () -> scenario.statusOf(leader).keepingUp().contains(behind.name()));
         }
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aMemberThatWasBrieflyAwayNeedsNoSnapshot() {
+        var tuning = new Tuning(100, 2 << 10, 1 << 10, 512, 1 << 10, 100, 1L << 30, 16 << 10);
+        var scenario = new Scenario(new ExchangeSize(3, 1, 1, 1, tuning));
+        SimReplica leader = scenario.awaitLeader("matching-1");
+        SimReplica behind = scenario.peersOf(leader).get(0);
+        List<String> events = new ArrayList<>();
+        scenario.world.trace().onEvent((host, event) -> events.add(event));
+
+        for (int absence = 0; absence < 5; absence++) {
+            scenario.isolateFromPeers(behind);
+            scenario.world.network().linksOf(behind.host()).forEach(SimLink::reset);
+            scenario.trade(500);
+            scenario.world.network().mendAll();
+            scenario.waitSeconds(1);
+        }
+
+        KnownBug.expectFailure(
+                "return-1",
+                "installed a snapshot",
+                () -> assertThat(events).noneMatch(event -> event.startsWith("installed a snapshot")));
         scenario.healAndAudit();
     }
 
