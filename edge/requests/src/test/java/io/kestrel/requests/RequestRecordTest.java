@@ -16,6 +16,7 @@ import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -266,6 +267,17 @@ final class RequestRecordTest {
         venue.trade(1_000);
         venue.drain();
         assertBooksFrom(0, 11, venue, copiesOf(venue));
+    }
+
+    @Test
+    void doesSoForTimesThatASlowClockPutsBeforeTheFounding() {
+        var venue = new TestVenue(1, 6);
+        venue.skewMs = -20_000;
+        venue.trade(200);
+        venue.drain();
+        List<TestCopy> copies = copiesOf(venue);
+
+        KnownBug.expectFailure("shelf-4", "but was: [{}, {}, {}, {}]", () -> assertBooksFrom(0, 11, venue, copies));
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.MatchingCall;
+import io.kestrel.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -147,6 +148,22 @@ class MarketsTest {
                 .extracting(report -> report.kind + " " + report.quantity)
                 .containsExactly("REDUCED 197", "FILL 2", "CANCELLED 1", "REDUCED 897", "FILL 3");
         assertThat(two.openOrders()).isEmpty();
+    }
+
+    @Test
+    void aBuyThatNamesTooGreatAQuantityIsRefusedWhateverItsCash() {
+        set(new OmsChange.SetBand(1, 1_000, 100));
+        limitToThreeLots();
+
+        two.send(marketBuy(501, 500));
+        assertThat(two.refusals()).containsExactly(Outcome.TOO_LARGE);
+        two.send(marketBuy(500, 500));
+        exchange.drain();
+
+        KnownBug.expectFailure(
+                "ribs-6",
+                "reduced",
+                () -> assertThat(two.reports(Report.Kind.REDUCED)).isEmpty());
     }
 
     @Test

@@ -23,6 +23,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.testkit.KnownBug;
 import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -415,6 +416,27 @@ class KafkaClusterTest {
             test.ok("down");
             Files.writeString(Cluster.fileIn(test.dir()), oldFile);
             test.run(restore).failedWith(1, "holds changes-2, whose group");
+        }
+    }
+
+    @Test
+    void aRestoreCountsNothingAsConsumedThatAConsumerHasNotCommitted(@TempDir Path folder) throws IOException {
+        try (var test = new TestCluster(folder.resolve("cluster"))) {
+            test.up("--replicas 1 --kafka " + kafka.bootstrap());
+            test.ok("register-consumer --stream " + RESULTS + " idle");
+            test.ok(Tapes.load(folder, 200, 1));
+            test.ok("backup --hold-ms 1000 --to " + folder.resolve("backup"));
+            test.ok("down");
+            test.ok("restore --accept-data-loss --from " + folder.resolve("backup"));
+            test.ok("up");
+
+            ClusterStatus status = test.awaitStatus(
+                    "health", now -> now.nodes().stream().allMatch(ClusterStatus.NodeState::isHealthy));
+            long consumedId = status.stream(RESULTS).orElseThrow().consumedId();
+            KnownBug.expectFailure(
+                    "shelf-5",
+                    "consumed",
+                    () -> assertThat(consumedId).as("consumed").isZero());
         }
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Connections;
@@ -33,6 +34,7 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.machine.MatchingCall;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.MemoryOutbox;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -234,6 +236,22 @@ final class InterruptedCommandsTest {
     }
 
     @Test
+    void afterARestoreTheFirstGroupStillRelistsWhileTheSecondIsAway() {
+        restart();
+        machines.restore();
+        broadcast.send(new OmsChange.SetBand(1, 400, 100));
+        machines.admit(NEVER, true);
+
+        assertThat(succeeds(commands -> commands.send(new OmsChange.Relist(1, "5", "1"))))
+                .isFalse();
+
+        KnownBug.expectFailure(
+                "cellar-9",
+                "not to raise a throwable",
+                () -> assertThatCode(() -> groups.get(0).listing(3)).doesNotThrowAnyException());
+    }
+
+    @Test
     void aLostListingCannotBeRepeatedWithOtherTerms() {
         restart();
         groups.get(1).change(new OmsChange.ListInstruments(List.of(NEW)));
@@ -366,6 +384,10 @@ final class InterruptedCommandsTest {
         synchronized void forceFirst() {
             oms.get(0).startEra(1_800_000_000, timeMs);
             flow();
+        }
+
+        synchronized void restore() {
+            oms.forEach(machine -> machine.startGeneration(2));
         }
 
         synchronized boolean hasKilled() {
