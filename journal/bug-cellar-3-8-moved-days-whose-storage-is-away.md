@@ -7,7 +7,7 @@ If one ledger's storage was lost for good, the day was never copied back, and `r
 
 **Cause.** A shelf listed its files only when it was loaded, and forgot a part whose file was absent. And it could not make a day's folder where a dangling link was.
 
-**Fix.** While it has a gap, the curator lists the files again. A dangling link is renamed when a part of its day is to be written. The link is kept, and parts that turn up behind it are copied in if they are still missing.
+**Fix.** The curator lists the files again, at first [only while it had a gap](bug-shelf-3-undone-day-left-no-gap.md). A dangling link is renamed when a part of its day is to be written. The link is kept, and parts that turn up behind it are copied in if they are still missing.
 
 | Option that lost | Why |
 | --- | --- |

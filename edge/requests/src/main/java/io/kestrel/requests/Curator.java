@@ -40,7 +40,6 @@ public final class Curator {
     private final LongSupplier clockMs;
     private @Nullable Part checked;
     private long restNs;
-    private boolean hadGap;
     private int comparedJumps;
     private volatile int mendedJumps;
 
@@ -77,9 +76,7 @@ public final class Curator {
                 .toList()) {
             shelf.delete(old);
         }
-        if (hadGap) {
-            shelf.findReturned(kept);
-        }
+        shelf.findReturned(kept);
         if (jumps != comparedJumps) {
             comparedJumps = jumps;
             compared.clear();
@@ -176,9 +173,7 @@ public final class Curator {
     /** A gap that an operator has accepted on another copy is accepted here too. */
     private String gap(List<RequestSource> peers, long keptFromMs) throws IOException {
         try {
-            List<RecordGap> gaps = new RequestRecord(List.of(shelf.source())).gaps(keptFromMs);
-            hadGap = !gaps.isEmpty();
-            for (RecordGap gap : gaps) {
+            for (RecordGap gap : new RequestRecord(List.of(shelf.source())).gaps(keptFromMs)) {
                 if (shelf.hasAccepted(gap)) {
                     continue;
                 }

@@ -417,6 +417,31 @@ final class RecordGapsTest {
         assertHasAll(copy.record());
     }
 
+    @Test
+    void soDoesOneThatARestoreHasUndoneAlthoughItLeavesNoGap() throws IOException {
+        venue.refuse(false, 5);
+        TestCopy copy = copy("a");
+        venue.lose(
+                () -> {
+                    venue.timeMs += DAY_MS;
+                    venue.refuse(false, 5);
+                    copy.catchUp();
+                    venue.timeMs += DAY_MS;
+                },
+                true);
+        Path day = copy.catchUp().shelf.folder.resolve("2027-01-16");
+        Files.move(day, folder.resolve("away"));
+        Files.createSymbolicLink(day, folder.resolve("cold"));
+
+        String meanwhile = copy.curate(9, venue.timeMs).gap();
+        KnownBug.expectFailure(
+                "shelf-3", "not to be empty", () -> assertThat(meanwhile).isNotEmpty());
+
+        Files.move(folder.resolve("away"), folder.resolve("cold"));
+        copy.curate(9, venue.timeMs);
+        assertHasAll(copy.record());
+    }
+
     /** The copy "a", whose first day has two parts and is in the folder "cold". */
     private TestCopy withAMovedDay() throws IOException {
         for (int part = 1; part <= 3; part++) {
