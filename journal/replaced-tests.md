@@ -401,6 +401,7 @@ The audit had not run since 0.5.0, and two of its steps were outdated. Both were
 - It read bit 5 of a cancelled report as "maker". The protocol now gives it another meaning there.
 
 That run also took 7.2 s to resume after a crash of every process, where 5 are allowed. The host's load average was about 200 on 32 cores, snapshots of 1 MiB took 3 s, and order management went through six more terms.
+A later run on three Kafka brokers, with the two recommended settings, one group of each kind and 800 requests a second, resumed within 1.3 s. It failed only [the repeat of FIX cancels](bug-fix-13-other-client-id-is-resend.md).
 
 ## Where 0.5.0's looser tests stand
 
