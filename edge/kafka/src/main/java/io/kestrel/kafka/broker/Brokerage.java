@@ -16,7 +16,7 @@ import org.apache.kafka.common.errors.TimeoutException;
  */
 record Brokerage(int known, List<BrokerSettings> answered, List<Node> silent, boolean mayAbort) {
     private static final String NO_RIGHT = "Kestrel lacks the right to Alter Kafka's cluster, so if a power cut in the"
-            + " middle of a fence takes its transactional ID, output waits until the right is granted";
+            + " middle of a fence takes its transactional ID, stock consumers wait until the right is granted";
 
     static Brokerage of(Brokers brokers, Collection<Node> known) {
         List<BrokerSettings> answered = new ArrayList<>();
