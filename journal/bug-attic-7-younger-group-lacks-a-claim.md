@@ -6,3 +6,5 @@ The restore named the claim and `history` showed it. Yet a trade key of those ac
 **Cause** (read, not traced). Such a group is only formatted, so it gets none of `Plan.claims`. Neither `setup` nor `add-accounts` copies claims from oms-1. The fix of backup-7 wrongly took this for harmless, since the group starts without accounts.
 
 **What to try.** Give a group oms-1's claims before it gets accounts. No fix was tried, for lack of time.
+
+**Test.** `RecoveredClaimsTest.aRestoreKeepsOneInAGroupThatIsYoungerThanTheBackup`, expected to fail.

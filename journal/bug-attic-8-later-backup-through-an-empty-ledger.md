@@ -6,3 +6,5 @@ That day's statement gained a trade, a withdrawal and two `restore` lines. It ex
 **Cause** (read, not traced). `Backfill.post` looks only at that ledger's own gaps, and the `unproved` one was lost with its database. `Copies.read` then prefers its rows to ledger-2's `unproved` gap.
 
 **What to try.** Have `--record-only` ask every ledger for its `unproved` gaps, and refuse while one does not answer. Letting the gap win in `Copies.read` would also hide the rows of a ledger that outlived the restore. No fix was tried, for lack of time.
+
+**Test.** `RestoredOntoEmptyLedgersTest.aLaterBackupChangesNoDayThroughAnEmptiedLedger`, expected to fail.

@@ -8,6 +8,7 @@ import io.kestrel.client.BrokerOptions;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -66,6 +67,27 @@ class RecoveredClaimsTest {
         }
     }
 
+    @Test
+    void aRestoreKeepsOneInAGroupThatIsYoungerThanTheBackup() throws Exception {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            String addAccounts = "add-accounts --from 21 --to 25 --oms-group 2";
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok("add-group oms");
+            local.ok(addAccounts);
+            // So the gateways know the new group.
+            local.ok("down");
+            local.ok("up");
+            claim(local, "21-25");
+            local.ok("down");
+
+            assertThat(local.ok("restore --accept-data-loss --from " + dir.resolve("backup")))
+                    .anyMatch(line -> line.contains("claim accounts 21-25"));
+            local.ok("up");
+            local.ok(addAccounts);
+            KnownBug.expectFailure("attic-7", "logged_on", () -> assertClaimed(local, 21));
+        }
+    }
+
     private static void claim(TestCluster local) throws IOException {
         claim(local, "1-5");
     }
@@ -83,10 +105,14 @@ class RecoveredClaimsTest {
     }
 
     private static void assertClaimed(TestCluster local) throws Exception {
+        assertClaimed(local, 1);
+    }
+
+    private static void assertClaimed(TestCluster local, int account) throws Exception {
         local.ok("up");
         String url =
                 "ws://127.0.0.1:" + local.process("gateway-1").node().ports().webSocket();
-        String key = local.ok("key trade 1").get(0);
+        String key = local.ok("key trade " + account).get(0);
         try (JsonTrader json = new JsonTrader(HttpClient.newHttpClient(), url)) {
             json.send("{'type':'logon','take_over':true,'key':'" + key + "'}");
             json.expect("{'type':'closed','cause':'superseded'}");

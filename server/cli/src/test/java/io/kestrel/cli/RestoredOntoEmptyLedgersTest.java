@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.kestrel.operations.Await;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -12,6 +13,7 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +56,38 @@ class RestoredOntoEmptyLedgersTest {
                     () -> lost.failedWith(1, "and nothing proves otherwise"),
                     () -> assertThat(local.ok(restoresDay)).isEqualTo(given));
             local.ok("verify");
+        }
+    }
+
+    @Test
+    void aLaterBackupChangesNoDayThroughAnEmptiedLedger(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            Disks disks = new Disks(local, dir);
+            local.ok("add-ledger --hosts 127.0.0.1");
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("old"));
+            local.ok("withdraw --account 1 --asset 0 --amount 300 --id payout");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("new"));
+            local.ok("down");
+            for (String node : List.of("oms-1-a", "matching-1-a", "bus-1-a", "ledger-1", "ledger-2")) {
+                disks.erase(node);
+            }
+            local.ok("restore --bus-lost --accept-data-loss --generation 2 --from " + dir.resolve("old"));
+            local.ok("up");
+            local.ok("repair-bus --consumers-from " + dir.resolve("old"));
+            String restoresDay = statementOfADayThatEndsNow();
+            List<String> given = local.ok(restoresDay);
+            assertThat(given).noneMatch(line -> line.contains("payout"));
+            local.ok("verify");
+
+            local.ok("stop ledger-1");
+            disks.erase("ledger-1");
+            local.ok("restore --record-only --from " + dir.resolve("new"));
+            local.ok("start ledger-1");
+            local.ok("await ledger-1");
+
+            List<String> later = local.ok(restoresDay);
+            KnownBug.expectFailure("attic-8", "payout", () -> assertThat(later).isEqualTo(given));
         }
     }
 
