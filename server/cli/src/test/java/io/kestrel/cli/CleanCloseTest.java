@@ -44,12 +44,32 @@ class CleanCloseTest extends SharedVenue {
     /** The orders lack funds, so the gateway takes only a thousand a second. */
     @Test
     void aCloseFrameWaitsBehindSecondsOfRequestsEvenWithCancelOnDisconnect() throws Exception {
-        List<String> burst = IntStream.rangeClosed(1, 20_000)
+        assertThat(closeBehindUnfundedOrders(7, 20_000)).isEqualTo(1000);
+    }
+
+    /** Paced requests go in rounds of a few hundred, and these bursts end all over a round. */
+    @Test
+    void aCloseFrameWaitsForTheLastRoundOfPacedRequests() throws Exception {
+        List<FutureTask<Integer>> closes = IntStream.rangeClosed(9, 20)
+                .mapToObj(account -> new FutureTask<>(() -> closeBehindUnfundedOrders(account, 8_000 + 31 * account)))
+                .toList();
+        closes.forEach(close -> new Thread(close).start());
+
+        List<Integer> statuses = new ArrayList<>();
+        for (FutureTask<Integer> close : closes) {
+            statuses.add(close.get());
+        }
+        assertThat(statuses).containsOnly(1000);
+    }
+
+    /** Returns the status of the gateway's Close frame. */
+    private int closeBehindUnfundedOrders(int account, int orders) throws Exception {
+        List<String> burst = IntStream.rangeClosed(1, orders)
                 .mapToObj(request -> "{'type':'new','symbol':'I1','side':'sell','price':'1','quantity':'2000000000',"
                         + "'tif':'ioc','request':" + request + "}")
                 .toList();
         try (BurstSocket socket =
-                BurstSocket.logOn(venue.cluster, 7, "'heartbeat_ms':5000,'cancel_on_disconnect':true")) {
+                BurstSocket.logOn(venue.cluster, account, "'heartbeat_ms':5000,'cancel_on_disconnect':true")) {
             FutureTask<Void> sent = new FutureTask<>(() -> {
                 socket.send(BurstSocket.frames(burst), BurstSocket.frame(BurstSocket.CLOSE, new byte[0]));
                 return null;
@@ -61,7 +81,7 @@ class CleanCloseTest extends SharedVenue {
                 frame = socket.nextFrame();
             }
             sent.get();
-            assertThat(frame.status()).isEqualTo(1000);
+            return frame.status();
         }
     }
 

@@ -78,6 +78,11 @@ public abstract sealed class BaseSession permits Session, RangeSession {
         return false;
     }
 
+    /** Whether some request that a trader has submitted still waits for its turn in this gateway. */
+    public boolean hasBacklog() {
+        return false;
+    }
+
     /** The instruments of the account's group. Known once the session is logged on. */
     public abstract Listings listings();
 

@@ -334,6 +334,11 @@ public final class Session extends BaseSession {
         return lane != null && requireNonNull(group).isHeldUp();
     }
 
+    @Override
+    public boolean hasBacklog() {
+        return lane != null && lane.hasBacklog();
+    }
+
     boolean maySendAway(long nowNs) {
         return lane != null && stage == Stage.OPEN && share().maySendAway(nowNs);
     }

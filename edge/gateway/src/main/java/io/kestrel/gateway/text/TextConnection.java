@@ -560,7 +560,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
     private void part() {
         if (session == null) {
             end(CloseCause.SILENT, "the connection was closed");
-        } else if (inbox.isEmpty() && !holdsRequests()) {
+        } else if (inbox.isEmpty() && !holdsRequests() && !(session.hasBacklog() && endAwaitsItsTurn(session))) {
             session.finish(channel.isActive());
         } else if (!endAwaitsItsTurn(session)) {
             session.expectFinish();
@@ -573,9 +573,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         }
     }
 
-    /** A farewell that has been read ahead does not overtake the requests of a trader who stays for their answers, while those flow. */
+    /** Cancel-on-disconnect does not overtake the requests of a trader who stays for their answers, while those flow. */
     private boolean endAwaitsItsTurn(BaseSession leaving) {
-        return readsAhead && channel.isActive() && hasRoomToWrite() && !leaving.isHeldUp();
+        return leaving.cancelsOnDisconnect() && channel.isActive() && hasRoomToWrite() && !leaving.isHeldUp();
     }
 
     private void countHeld() {

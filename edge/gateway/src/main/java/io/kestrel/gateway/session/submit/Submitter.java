@@ -338,9 +338,13 @@ public final class Submitter implements GroupLink.Listener {
             }
         }
 
+        public boolean hasBacklog() {
+            return backlog.bytes() > 0;
+        }
+
         /** Takes no more, and runs {@code then} when all has gone. Returns false if there is no room to keep it until then. */
         public boolean whenEmpty(Runnable then) {
-            if (backlog.bytes() == 0) {
+            if (!hasBacklog()) {
                 then.run();
                 return true;
             }
