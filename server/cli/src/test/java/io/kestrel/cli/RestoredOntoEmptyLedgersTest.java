@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.kestrel.operations.Await;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -62,6 +62,63 @@ class RestoredOntoEmptyLedgersTest {
     @Test
     void aLaterBackupChangesNoDayThroughAnEmptiedLedger(@TempDir Path dir) throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            String restoresDay = restoreTheOlderOfTwoBackups(local, dir);
+            List<String> given = local.ok(restoresDay);
+
+            local.ok("stop ledger-1");
+            new Disks(local, dir).erase("ledger-1");
+            Files.delete(local.dir().resolve("generations/2.plan"));
+            local.ok("restore --record-only --from " + dir.resolve("new"));
+            local.ok("start ledger-1");
+            local.ok("await ledger-1");
+
+            assertThat(local.ok(restoresDay)).isEqualTo(given);
+            local.ok("verify");
+        }
+    }
+
+    @Test
+    void norWhenTheWholeVenueIsRestoredFromIt(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            String restoresDay = restoreTheOlderOfTwoBackups(local, dir);
+            List<String> given = local.ok(restoresDay);
+
+            local.ok("down");
+            new Disks(local, dir).erase("ledger-1");
+            local.ok("restore --bus-lost --accept-data-loss --generation 3 --from " + dir.resolve("new"));
+            local.ok("up");
+            local.ok("repair-bus --consumers-from " + dir.resolve("new"));
+
+            assertThat(local.ok(restoresDay)).isEqualTo(given);
+            local.ok("verify");
+        }
+    }
+
+    @Test
+    void norWhenOnlyThePlanShowsWhatWasGivenUp(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            String restoresDay = restoreTheOlderOfTwoBackups(local, dir);
+            List<String> given = local.ok(restoresDay);
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("since"));
+            for (String ledger : List.of("ledger-1", "ledger-2")) {
+                local.ok("stop " + ledger);
+                new Disks(local, dir).erase(ledger);
+            }
+
+            Path plan = local.dir().resolve("generations/2.plan");
+            Files.move(plan, dir.resolve("plan"));
+            local.run("restore --record-only --from " + dir.resolve("new")).failedWith(1, "no ledger shows which rows");
+            Files.move(dir.resolve("plan"), plan);
+            local.ok("restore --record-only --from " + dir.resolve("new"));
+            local.ok("restore --record-only --from " + dir.resolve("since"));
+            local.ok("up");
+
+            assertThat(local.ok(restoresDay)).isEqualTo(given);
+        }
+    }
+
+    /** Returns the command for the statement of the restore's day, which has ended. */
+    private static String restoreTheOlderOfTwoBackups(TestCluster local, Path dir) throws IOException {
             Disks disks = new Disks(local, dir);
             local.ok("add-ledger --hosts 127.0.0.1");
             local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
@@ -76,19 +133,9 @@ class RestoredOntoEmptyLedgersTest {
             local.ok("up");
             local.ok("repair-bus --consumers-from " + dir.resolve("old"));
             String restoresDay = statementOfADayThatEndsNow();
-            List<String> given = local.ok(restoresDay);
-            assertThat(given).noneMatch(line -> line.contains("payout"));
-            local.ok("verify");
-
-            local.ok("stop ledger-1");
-            disks.erase("ledger-1");
-            local.ok("restore --record-only --from " + dir.resolve("new"));
-            local.ok("start ledger-1");
-            local.ok("await ledger-1");
-
-            List<String> later = local.ok(restoresDay);
-            KnownBug.expectFailure("attic-8", "payout", () -> assertThat(later).isEqualTo(given));
-        }
+        assertThat(local.ok(restoresDay)).noneMatch(line -> line.contains("payout"));
+        local.ok("verify");
+        return restoresDay;
     }
 
     private static String statementOfADayThatEndsNow() throws IOException {

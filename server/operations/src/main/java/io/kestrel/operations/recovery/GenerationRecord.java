@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -63,12 +64,16 @@ public final class GenerationRecord {
     List<Plan> unstartedPlans() throws IOException {
         List<Plan> plans = new ArrayList<>();
         for (long generation = highest(); generation > 1; generation--) {
-            Path file = folder.resolve(generation + PLANNED);
-            if (Files.exists(file) && !Files.exists(folder.resolve(generation + STARTED))) {
-                plans.add(Plan.read(file));
+            if (!Files.exists(folder.resolve(generation + STARTED))) {
+                planOf(generation).ifPresent(plans::add);
             }
         }
         return plans;
+    }
+
+    Optional<Plan> planOf(long generation) throws IOException {
+        Path file = folder.resolve(generation + PLANNED);
+        return Files.exists(file) ? Optional.of(Plan.read(file)) : Optional.empty();
     }
 
     void requireUnspent(Plan plan) throws IOException {

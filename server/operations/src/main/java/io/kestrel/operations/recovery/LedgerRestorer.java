@@ -1,21 +1,28 @@
 package io.kestrel.operations.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Backfill;
 import io.kestrel.ledger.database.Ledgers;
+import io.kestrel.ledger.record.Blocks;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.process.NodeProcess;
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Gives this machine's stopped ledgers whatever a backup has of the record and they lack. No row is taken away. */
@@ -23,6 +30,7 @@ public final class LedgerRestorer {
     private final Cluster cluster;
     private final ClusterConfig config;
     private final Backup backup;
+    private final GivenUpRows givenUp;
     private final Consumer<String> report;
     private final List<NodeConfig> stopped = new ArrayList<>();
 
@@ -36,6 +44,7 @@ public final class LedgerRestorer {
         this.cluster = cluster;
         this.config = cluster.config();
         this.backup = backup;
+        this.givenUp = new GivenUpRows(cluster, backup);
         this.report = report;
         for (NodeProcess process : cluster.localProcesses()) {
             if (process.node().group().equals(NodeConfig.LEDGER) && !process.isRunning()) {
@@ -49,12 +58,34 @@ public final class LedgerRestorer {
         if (stopped.isEmpty()) {
             throw new KestrelException("stop a ledger on this machine first; the others will copy the record from it");
         }
-        restore();
+        Map<String, GivenUpRows.Limit> limits = new HashMap<>();
+        for (String stream : streams()) {
+            limits.put(stream, givenUp.byLedgersOrPlans(stream));
+        }
+        restore(limits);
     }
 
     void restore() throws IOException {
+        restore(limitsByLedgers());
+    }
+
+    private void restore(Map<String, GivenUpRows.Limit> limits) throws IOException {
         restoreRequests();
-        forEachStream((name, stream, database) -> fill(name, backup.published(stream), database));
+        forEachStream((name, stream, database) -> fill(name, backup.published(stream), requireNonNull(limits.get(stream)), database));
+    }
+
+    private Map<String, GivenUpRows.Limit> limitsByLedgers() throws IOException {
+        Map<String, GivenUpRows.Limit> limits = new HashMap<>();
+        for (String stream : streams()) {
+            limits.put(stream, givenUp.byLedgers(stream));
+        }
+        return limits;
+    }
+
+    private List<String> streams() {
+        return Ledgers.streams(config).stream()
+                .filter(stream -> !Collections.disjoint(stopped, Ledgers.posting(config, stream)))
+                .toList();
     }
 
     /** Each stream then jumps to where the plan starts it. */
@@ -66,9 +97,11 @@ public final class LedgerRestorer {
     }
 
     private void fillAndJump(Plan plan, StandbyLedger standby) throws IOException {
+        Map<String, GivenUpRows.Limit> limits = limitsByLedgers();
         forEachStream((name, stream, database) -> {
             Manifest.Published saved = backup.published(stream);
-            fill(name, saved, database);
+            GivenUpRows.Limit limit = requireNonNull(limits.get(stream));
+            fill(name, saved, limit, database);
             long postedId = database.cursor().id();
             if (postedId < saved.after().id()) {
                 if (!Generations.isStart(saved.after().id())) {
@@ -77,7 +110,7 @@ public final class LedgerRestorer {
                             + ", which are older than the backup's messages");
                 }
                 database.skipTo(saved.after());
-                fill(name, saved, database);
+                fill(name, saved, limit, database);
             }
             database.copy(standby.rows(), saved.last().id(), standby.lastId(stream));
             postedId = database.cursor().id();
@@ -122,19 +155,30 @@ public final class LedgerRestorer {
         }
     }
 
-    private void fill(String name, Manifest.Published saved, Backfill database) throws IOException, SQLException {
+    private void fill(String name, Manifest.Published saved, GivenUpRows.Limit limit, Backfill database) throws IOException, SQLException {
         long postedId = database.cursor().id();
+        boolean whole = limit.lastId() == saved.last().id();
         if (backup.hasRecordOf(saved.name())) {
             try (InputStream record = Files.newInputStream(Backup.recordIn(backup.folder(), saved.name()))) {
-                database.load(record, saved.last());
+                database.load(record, whole ? saved.last() : limit.gap().map(Gap::from).orElse(new Position(limit.lastId(), 0)));
             }
         }
         if (database.cursor().id() >= saved.after().id()) {
-            backup.read(saved, database::post);
+            backup.read(saved, block -> {
+                if (block.after().id() < limit.lastId()) {
+                    database.post(Blocks.slice(block, block.after().id(), limit.lastId()));
+                }
+            });
         }
         if (database.cursor().id() > postedId) {
             report.accept(
                     name + "posted " + Wiring.range(postedId, database.cursor().id()) + " from the backup");
+        }
+        if (!whole) {
+            report.accept(name + "left out " + Wiring.range(limit.lastId(), saved.last().id()) + ", which a restore has given up");
+        }
+        if (limit.gap().isPresent() && database.cursor().id() >= limit.lastId()) {
+            database.passOver(limit.gap().get());
         }
     }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * All that a restore decides, so that every host writes the same state.
@@ -21,6 +22,7 @@ import java.util.List;
  * @param claims broker keys whose accounts stay closed to trade keys, although the backup may not know it
  * @param readsStandby the ledgers get the lost rows that the standby site's has, so that both sites give the same statements
  * @param recordUnproved a ledger that is lost may have had later rows than any that is left
+ * @param recordEnds how far the rows that are left go
  */
 public record Plan(
         String cluster,
@@ -34,7 +36,11 @@ public record Plan(
         @Since(4) List<Folder> folders,
         @Since(6) List<Identity> claims,
         @Since(6) boolean readsStandby,
-        @Since(6) boolean recordUnproved) {
+        @Since(6) boolean recordUnproved,
+        @Since(6) List<RecordEnd> recordEnds) {
+    /** The last ID that the backup or a ledger has of a stream. */
+    public record RecordEnd(String stream, long id) {}
+
     /** A node's data folder, with a number that changes whenever the node starts. */
     public record Folder(String node, long runs) {}
 
@@ -55,6 +61,11 @@ public record Plan(
     /** Only then do published IDs move to the generation's range. */
     public boolean losesData() {
         return tails.stream().allMatch(tail -> tail.position.id() == Generations.start(generation));
+    }
+
+    /** Empty if the stream is younger than the plan, or an earlier release made that. */
+    Optional<Long> recordEndOf(String stream) {
+        return recordEnds.stream().filter(end -> end.stream.equals(stream)).map(RecordEnd::id).findFirst();
     }
 
     /** The restored stream's next message follows this. */

@@ -7,6 +7,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ClusterEdits;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Sites;
+import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.DurableFiles;
@@ -161,9 +162,18 @@ public final class Promotion {
                         List.of(),
                         List.of(),
                         false,
-                        true)
+                        true, recordEndsIn(new Backup(folder, manifest)))
                 .write(folder.resolve("plan"));
         writeReport(cut, folder, next);
+    }
+
+    private List<Plan.RecordEnd> recordEndsIn(Backup cut) throws IOException {
+        List<Plan.RecordEnd> ends = new ArrayList<>();
+        for (String stream : Ledgers.streams(cluster.config())) {
+            String sender = new Wiring(cluster.config()).senderOf(stream);
+            ends.add(new Plan.RecordEnd(stream, cut.positionsOf(sender).output(stream).last().id()));
+        }
+        return ends;
     }
 
     private static Position startOf(long generation) {

@@ -4,22 +4,29 @@ import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.protocol.Position;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 
 /** Whether a restore still has all the rows with which a statement can have been given. The ledgers alone prove nothing, as they may be old copies. */
 record RecordProof(Cluster cluster, Remains remains, StandbyLedger standby) {
+    /** Where the rows end, and whether that is known to be all. */
+    record Verdict(List<Plan.RecordEnd> ends, boolean proved) {}
+
     /** {@code busTails} is empty if the bus is lost. */
-    boolean holds(Map<String, LastWord.Heard> heard, Map<String, Position> busTails) throws IOException {
+    Verdict judge(Backup backup, Map<String, LastWord.Heard> heard, Map<String, Position> busTails) throws IOException {
+        List<Plan.RecordEnd> ends = new ArrayList<>();
+        boolean proved = true;
         for (String stream : Ledgers.streams(cluster.config())) {
             LastWord.Heard sender = heard.get(senderOf(stream));
             Position end = sender == null
                     ? busTails.get(stream)
                     : sender.positions().output(stream).last();
-            if (end == null || Math.max(remains.postedId(stream), standby.lastId(stream)) < end.id()) {
-                return false;
-            }
+            long postedId = Math.max(remains.postedId(stream), standby.lastId(stream));
+            proved &= end != null && postedId >= end.id();
+            ends.add(new Plan.RecordEnd(stream, Math.max(postedId, backup.published(stream).last().id())));
         }
-        return true;
+        return new Verdict(ends, proved);
     }
 
     private String senderOf(String stream) {
