@@ -1,7 +1,6 @@
 package io.kestrel.operations;
 
 import io.kestrel.client.OmsClient;
-import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -23,8 +22,7 @@ public final class GroupSettings {
     /** Whether the first group has gone on from a log that may lack changes which the others have. */
     static boolean mayHaveLostChanges(OmsClient first) {
         return hasVersions(first)
-                && first.query(new OmsCall.GetSettings(0), OmsReply.SettingsPage.class).settings().stream()
-                        .anyMatch(settings -> Eras.hasLeapt(0, settings.version()));
+                && first.query(new OmsCall.GetSettings(0), OmsReply.SettingsPage.class).wasForced();
     }
 
     /** Returns false, having done nothing, unless both groups {@link #hasVersions have versions}. */

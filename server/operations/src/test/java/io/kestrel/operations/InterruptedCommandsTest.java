@@ -34,7 +34,6 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.machine.MatchingCall;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.MemoryOutbox;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -245,10 +244,21 @@ final class InterruptedCommandsTest {
         assertThat(succeeds(commands -> commands.send(new OmsChange.Relist(1, "5", "1"))))
                 .isFalse();
 
-        KnownBug.expectFailure(
-                "cellar-9",
-                "not to raise a throwable",
-                () -> assertThatCode(() -> groups.get(0).listing(3)).doesNotThrowAnyException());
+        assertThatCode(() -> groups.get(0).listing(3)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aRestoreDoesNotHideThatAForcedAdmissionLostANumber() {
+        restart();
+        groups.get(1).change(new OmsChange.ListInstruments(List.of(NEW)));
+        machines.forceFirst();
+        machines.restore();
+        // The same era again: this is the restored leader's first entry.
+        machines.forceFirst();
+
+        broadcast.send(new OmsChange.Relist(1, "5", "1"));
+
+        assertThat(groups.get(0).listing(3).instrument()).isEqualTo(NEW);
     }
 
     @Test
