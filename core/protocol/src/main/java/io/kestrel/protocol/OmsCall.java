@@ -72,6 +72,10 @@ public sealed interface OmsCall {
     @Tag(172)
     record CompleteClaim(int keyFirst, int keyLast, int keySerial) implements OmsCall {}
 
+    /** Under the sixth rules: another group has this broker key's claim, and this one is about to get some of its accounts. */
+    @Tag(178)
+    record CopyClaim(Identity key) implements OmsCall {}
+
     /** Answered with {@link OmsReply.Claim}. */
     @Tag(173)
     record GetClaim(int keyFirst, int keyLast, int keySerial) implements Query {}

@@ -132,6 +132,7 @@ public final class Rights {
         if (call instanceof OmsCall.Admin
                 || call instanceof OmsCall.RestrictBooks
                 || call instanceof OmsCall.CallRoll
+                || call instanceof OmsCall.CopyClaim
                 || call instanceof OmsCall.SealRequests) {
             return ADMINS;
         }

@@ -187,6 +187,11 @@ public final class OmsClient {
         return call(new OmsCall.CloseDays(nowMs), OmsReply.DaysClosed.class);
     }
 
+    /** See {@link OmsCall.CopyClaim}. */
+    public void copyClaim(Identity brokerKey) {
+        call(new OmsCall.CopyClaim(brokerKey), OmsReply.Done.class);
+    }
+
     /** Sees everything that was committed before the call. */
     public <R extends OmsReply> R query(OmsCall.Query query, Class<R> replyType) {
         return call(query, replyType);

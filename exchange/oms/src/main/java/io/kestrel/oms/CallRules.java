@@ -1,6 +1,8 @@
 package io.kestrel.oms;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
+import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Note;
 import io.kestrel.protocol.OmsCall;
@@ -37,6 +39,9 @@ final class CallRules {
         if (call instanceof OmsCall.SetPressure set
                 && (set.matchingGroup() < 0 || set.matchingGroup() > Instrument.MAX_MATCHING_GROUP)) {
             return "there is no matching group " + set.matchingGroup();
+        }
+        if (call instanceof OmsCall.CopyClaim copy && (copy.key().scope() != Scope.BROKER || AccountRange.ofSubject(copy.key().subject()).isEmpty())) {
+            return "only a broker key has a claim";
         }
         if (call instanceof OmsCall.SetMemory set
                 && (set.stateBytes() | set.matchingOrders() | set.matchingGroups()) < 0) {

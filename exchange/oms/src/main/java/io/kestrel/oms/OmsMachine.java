@@ -354,6 +354,9 @@ public final class OmsMachine implements Machine {
         if (call instanceof OmsCall.CompleteClaim && !state.venue.hasRules6()) {
             return "completing a claim needs version 6 of the rules";
         }
+        if (call instanceof OmsCall.CopyClaim && !state.venue.hasRules6()) {
+            return "copying a claim needs version 6 of the rules";
+        }
         if (call instanceof OmsCall.RestrictBooks && !state.venue.hasRules5()) {
             return "restricting the books needs version 5 of the rules";
         }
@@ -427,6 +430,9 @@ public final class OmsMachine implements Machine {
             matching.callRoll(roll.instrument());
         } else if (call instanceof OmsCall.CompleteClaim claim) {
             sessions.brokers.completeClaim(BrokerLogins.keyOf(claim.keyFirst(), claim.keyLast(), claim.keySerial()));
+        } else if (call instanceof OmsCall.CopyClaim copy) {
+            keepClaims(List.of(copy.key()));
+            sessions.brokers.publishKeptClaims(timeMs);
         } else if (call instanceof OmsCall.AskTime ask) {
             matching.askTime(ask.matchingGroup(), timeMs);
         } else if (call instanceof OmsCall.SetPressure pressure) {

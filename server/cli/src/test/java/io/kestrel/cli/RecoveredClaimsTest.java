@@ -8,7 +8,6 @@ import io.kestrel.client.BrokerOptions;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -84,7 +83,19 @@ class RecoveredClaimsTest {
                     .anyMatch(line -> line.contains("claim accounts 21-25"));
             local.ok("up");
             local.ok(addAccounts);
-            KnownBug.expectFailure("attic-7", "logged_on", () -> assertClaimed(local, 21));
+            assertClaimed(local, 21);
+        }
+    }
+
+    @Test
+    void aGroupThatIsYoungerThanAClaimGetsItWithItsAccounts() throws Exception {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            claim(local, "1-25");
+            local.ok("add-group oms");
+            local.ok("add-accounts --from 21 --to 25 --oms-group 2");
+            local.ok("down");
+
+            assertClaimed(local, 21);
         }
     }
 

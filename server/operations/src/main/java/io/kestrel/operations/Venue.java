@@ -204,6 +204,7 @@ public final class Venue {
         groups.forEach(group ->
                 group.venue().accounts().forEach(range -> accountsIn(range).forEach(missing::clear)));
         int added = missing.cardinality();
+        GroupClaims.copy(groups, omsGroup == 0 ? groups : List.of(groups.get(omsGroup - 1)), missing);
         int stride = omsGroup == 0 ? groups.size() : 1;
         for (int start = missing.nextSetBit(0); start >= 0; start = missing.nextSetBit(start)) {
             int end = start;
