@@ -40,9 +40,13 @@ public final class StoredRecord implements RecordSource, Daybook, AutoCloseable 
                 .answer(question);
     }
 
+    public boolean exists() {
+        return !(database instanceof SqliteDatabase file) || file.exists() || leftovers.exist();
+    }
+
     @Override
     public Piece read(String stream, long afterId) {
-        if (database instanceof SqliteDatabase file && !file.exists() && !leftovers.exist()) {
+        if (!exists()) {
             throw new KestrelException(name + " has no database on this machine");
         }
         try {

@@ -135,12 +135,7 @@ class InterruptedMovesTest {
     @Test
     void nothingElseFinishesASwitchoverWhoseKeeperHasLostItsDisk() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
-            local.ok(Tapes.load(dir, 2_000, 1));
-            local.awaitStatus(
-                    "a trim",
-                    status -> status.stream("trades-1")
-                            .filter(now -> now.trimmedId() > 0)
-                            .isPresent());
+            loadUntilATrim(local);
             moveTheLeaders(local);
             local.ok("stop keeper-standby");
             for (String node : List.of("keeper-standby", "ledger-standby-1")) {
@@ -157,6 +152,32 @@ class InterruptedMovesTest {
             local.ok("down");
             local.ok("switchover --to standby");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRecordMovesAlthoughTheNewLedgerLosesItJustAfterTheKeeperHasStopped(boolean onlyTheDatabase) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            loadUntilATrim(local);
+            moveTheLeaders(local);
+            int ledgerPort = local.process("ledger-standby-1").node().address().port();
+            try (ServerSocket taken = new ServerSocket(ledgerPort, 50, InetAddress.getLoopbackAddress())) {
+                local.run("switchover --to standby").failedWith(1, "" + taken.getLocalPort());
+            }
+            assertThat(local.process("keeper-standby").isRunning()).isFalse();
+            Path folder = folderOf(local, "ledger-standby-1");
+            for (String lost : onlyTheDatabase ? List.of("ledger.db", "ledger.db-wal", "ledger.db-shm") : List.of("")) {
+                IoUtil.delete(folder.resolve(lost).toFile(), false);
+            }
+
+            local.ok("switchover --to standby");
+            SitesTest.assertWholeRecord(local);
+        }
+    }
+
+    private void loadUntilATrim(TestCluster local) throws IOException {
+        local.ok(Tapes.load(dir, 2_000, 1));
+        local.awaitStatus("a trim", status -> status.stream("trades-1").filter(now -> now.trimmedId() > 0).isPresent());
     }
 
     /** The command meets what may be a frozen gateway of another folder, and so ends in step 3. */

@@ -46,7 +46,7 @@ public final class Setup {
 
     /** In a switchover they are all there, apart from the new site's ledgers, which must wait for it. */
     public static void registerConsumers(Cluster cluster) {
-        if (!new RecordHandover(cluster).isPending(cluster.bus())) {
+        if (!new RecordHandover(cluster).precedesNewLedgers(cluster.bus())) {
             registerAllConsumers(cluster);
             new RecordHandover(cluster).retireOldCursors();
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Bus;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.StoredRecord;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.DurableFiles;
@@ -19,17 +20,42 @@ import java.util.List;
 
 /**
  * Whether the last switchover has brought the record to the site that serves. The bus owns that fact, as it outlives any one disk: the
- * switchover alone registers the cursor of that site's first ledger, once the keeper has filled it.
+ * old ledgers' cursors are retired only once all the new ledgers have the record. Until then the first new ledger must show by its own
+ * storage that the keeper has filled it.
  */
 public record RecordHandover(Cluster cluster) {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-    public boolean isPending(Bus bus) {
-        if (!followsASwitchover() || isNoted()) {
+    boolean isPending(Bus bus) {
+        return followsASwitchover() && !isNoted() && includeAnOldLedgers(cursorsOn(bus));
+    }
+
+    /** Whether the switchover has yet to register the new ledgers, whose cursors would hold the trim meanwhile. */
+    public boolean precedesNewLedgers(Bus bus) {
+        return isPending(bus) && !cursorsOn(bus).contains(Ledgers.cursorOf(firstLedger().name()));
+    }
+
+    /** Call it once the keeper has given the first ledger the record, with this ID of the first group's changes. */
+    void onFilled(long changeId) throws IOException {
+        DurableFiles.write(filledFile(), changeId + "\n");
+    }
+
+    /** The mark is lost with the ledger's folder, and the ID shows a database that was lost by itself. */
+    boolean isFilled() throws IOException {
+        if (!wasFilled()) {
             return false;
         }
-        List<String> cursors = cursorsOn(bus);
-        return !cursors.contains(Ledgers.cursorOf(firstLedger().name())) && includeAnOldLedgers(cursors);
+        try (StoredRecord database = new StoredRecord(firstLedger(), cluster.config().id())) {
+            return database.exists() && database.lastId(Streams.changes(1)) >= Long.parseLong(Files.readString(filledFile()).strip());
+        }
+    }
+
+    boolean wasFilled() {
+        return Files.exists(filledFile());
+    }
+
+    private Path filledFile() {
+        return firstLedger().dataDir().resolve(noteFile().getFileName());
     }
 
     /** A restore gives this site the record, but can bring the old site's cursors back with its backup. */
@@ -60,7 +86,7 @@ public record RecordHandover(Cluster cluster) {
 
     /** The first ledger would register itself, and take all that has been trimmed for lost. */
     public void requireMayPost(NodeConfig ledger, Bus bus) throws IOException {
-        if (followsASwitchover() && ledger.equals(firstLedger()) && !isNoted()) {
+        if (followsASwitchover() && ledger.equals(firstLedger()) && !isNoted() && !isFilled()) {
             if (isPending(bus)) {
                 throw new SiteSteps(cluster).unfinishedMove();
             }
@@ -92,7 +118,7 @@ public record RecordHandover(Cluster cluster) {
                 .isPresent();
     }
 
-    private NodeConfig firstLedger() {
+    NodeConfig firstLedger() {
         return Keeper.ledgerAmong(cluster.config().nodes());
     }
 }

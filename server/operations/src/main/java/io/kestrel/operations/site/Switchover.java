@@ -99,16 +99,19 @@ public final class Switchover {
     /** Waits until a keeper's ledger has all that has been written so far. */
     private void awaitRecord(NodeConfig keeper, String advice) throws IOException {
         for (int group = 1; group <= cluster.config().groups("oms"); group++) {
-            NodeStatus leader = requireNonNull(
-                    new Maintenance(cluster, progress).leaderOf("oms-" + group).replica());
             for (String stream : List.of(Streams.trades(group), Streams.changes(group), Streams.requests(group))) {
-                long lastId = Positions.of(leader).output(stream).last().id();
+                long lastId = lastIdOf(stream);
                 if (!Await.until(PATIENCE, () -> recordedId(keeper, stream) >= lastId)) {
                     throw new KestrelException(
                             keeper.name() + "'s ledger does not reach ID " + lastId + " of " + stream + ". " + advice);
                 }
             }
         }
+    }
+
+    private long lastIdOf(String stream) throws IOException {
+        NodeStatus leader = requireNonNull(new Maintenance(cluster, progress).leaderOf("oms-" + Streams.source(stream)).replica());
+        return Positions.of(leader).output(stream).last().id();
     }
 
     private long recordedId(NodeConfig keeper, String stream) throws IOException {
@@ -123,7 +126,7 @@ public final class Switchover {
         RecordHandover handover = new RecordHandover(cluster);
         if (keeper.isInUse()) {
             startTheRecordsKeepers(keeper);
-        } else if (handover.isNoted()
+        } else if ((handover.isNoted() || handover.wasFilled())
                 && !cluster.process(Keeper.ledgerAmong(sites.waiting()).name()).isRunning()) {
             // After a reboot the replicas wait for its word.
             StandbyStatus.launchKeeper(cluster);
@@ -133,17 +136,19 @@ public final class Switchover {
             startHere(sites.waiting().stream().filter(NodeConfig::isReplica).toList());
         }
         moveGroups();
-        if (handover.isPending(cluster.bus())) {
-            // The keeper's host may have lost its disk since the move began.
+        if (handover.isPending(cluster.bus()) && !handover.isFilled()) {
+            // The keeper's host may have lost its disk since the move began. Each keeper writes to its site's first ledger.
+            stop(List.of(handover.firstLedger(), sites.keeperAt(sites.standby())));
             keeper.recall();
             startTheRecordsKeepers(keeper);
+            long changeId = lastIdOf(Streams.changes(1));
             awaitRecord(
                     keeper.keeper(),
                     "It may be copying from the ledgers of " + sites.standby()
                             + ". See that they run, and run this again");
+            handover.onFilled(changeId);
         }
         Setup.registerAllConsumers(cluster);
-        handover.note();
         stop(List.of(keeper.keeper()));
         // The lock keeps out a supervisor that would start the keeper again.
         try (FileDisk locked = FileDisk.lock(keeper.keeper().dataDir())) {
@@ -152,9 +157,10 @@ public final class Switchover {
         }
         start(nodes);
         cluster.awaitWarm();
-        stop(sites.waiting());
         awaitReady(NodeConfig.LEDGER);
+        stop(sites.waiting());
         new SiteSteps(cluster).retireOtherLedgers();
+        handover.note();
         StandbyStatus.startKeeper(cluster);
         progress.accept(
                 sites.serving() + " serves, and " + StandbyStatus.of(cluster).summary());
