@@ -29,6 +29,10 @@ It now takes the generation from order management, at the cost of one more query
 
 The sequences would narrow the doubt to a few requests. But an answer must be exact or an error, and an error would take away all history from before the restore.
 
+No reading of the state and the record can be exact in general. Let two accounts trade a lot back and forth without fees, and take the backup either before or after the pair. In the first case, let them send after the restore as many
+requests that trade nothing. The rows and the opening are then the same, and so are the requests' numbers, but the right candles differ. Only the record of requests tells the two apart, until its retention ends.
+The exact point is in the restored backup's manifest. A command could take it from there, but that is a new operator's step, and needs that backup.
+
 **Test.** `ApiTest.theMarketsHistoryForgetsTheTradesAndBustsThatARestoreUndid`.
 
 `LostResultsTest` was seen to fail if no loss is noted when rules 6 start.
