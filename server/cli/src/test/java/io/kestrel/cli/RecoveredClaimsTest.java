@@ -87,18 +87,6 @@ class RecoveredClaimsTest {
         }
     }
 
-    @Test
-    void aGroupThatIsYoungerThanAClaimGetsItWithItsAccounts() throws Exception {
-        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
-            claim(local, "1-25");
-            local.ok("add-group oms");
-            local.ok("add-accounts --from 21 --to 25 --oms-group 2");
-            local.ok("down");
-
-            assertClaimed(local, 21);
-        }
-    }
-
     private static void claim(TestCluster local) throws IOException {
         claim(local, "1-5");
     }

@@ -138,7 +138,8 @@ public final class Switchover {
         moveGroups();
         if (handover.isPending(cluster.bus()) && !handover.isFilled()) {
             // The keeper's host may have lost its disk since the move began. Each keeper writes to its site's first ledger.
-            stop(List.of(handover.firstLedger(), sites.keeperAt(sites.standby())));
+            NodeProcess.stop(List.of(cluster.process(handover.firstLedger().name())));
+            stop(List.of(sites.keeperAt(sites.standby())));
             keeper.recall();
             startTheRecordsKeepers(keeper);
             long changeId = lastIdOf(Streams.changes(1));
