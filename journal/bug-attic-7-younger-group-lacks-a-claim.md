@@ -5,9 +5,9 @@ The restore named the claim and `history` showed it. Yet a trade key of those ac
 
 **Cause.** Such a group is only formatted, so it gets none of `Plan.claims`. Neither `setup` nor `add-accounts` copies claims from oms-1. The fix of backup-7 wrongly took this for harmless, since the group starts without accounts.
 
-**Fix.** `add-accounts` first copies, from every group, the claims that cover the new accounts (`GroupClaims`, and the call `CopyClaim` of rules 6). The bug needed no restore: any group that got a key's accounts after its last logon lacked the claim.
+**Fix.** `add-accounts` first copies, from every group, the claims that cover the new accounts (`GroupClaims`, and the call `CopyClaim` of rules 6).
 Copying only oms-1's claims in `setup` would have missed an old group that gets such accounts.
 
 **Cost.** Two more queries to each group when accounts are added to a venue with several. Under rules 5, which are frozen, nothing is copied, and the group gets the claim at the key's next logon.
 
-**Tests.** `RecoveredClaimsTest.aRestoreKeepsOneInAGroupThatIsYoungerThanTheBackup` and `aGroupThatIsYoungerThanAClaimGetsItWithItsAccounts`.
+**Test.** `RecoveredClaimsTest.aRestoreKeepsOneInAGroupThatIsYoungerThanTheBackup`.

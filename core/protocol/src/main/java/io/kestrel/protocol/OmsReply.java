@@ -148,7 +148,8 @@ public sealed interface OmsReply {
      * @param wasForced the group has had a forced admission, perhaps before the backup that it was restored from
      */
     @Tag(160)
-    record SettingsPage(List<Settings> settings, boolean more, boolean wantsLastPrices, boolean wasForced) implements OmsReply {}
+    record SettingsPage(List<Settings> settings, boolean more, boolean wantsLastPrices, boolean wasForced)
+            implements OmsReply {}
 
     /** The broker keys whose accounts are closed to trade keys. */
     @Tag(210)

@@ -40,7 +40,9 @@ final class CallRules {
                 && (set.matchingGroup() < 0 || set.matchingGroup() > Instrument.MAX_MATCHING_GROUP)) {
             return "there is no matching group " + set.matchingGroup();
         }
-        if (call instanceof OmsCall.CopyClaim copy && (copy.key().scope() != Scope.BROKER || AccountRange.ofSubject(copy.key().subject()).isEmpty())) {
+        if (call instanceof OmsCall.CopyClaim copy
+                && (copy.key().scope() != Scope.BROKER
+                        || AccountRange.ofSubject(copy.key().subject()).isEmpty())) {
             return "only a broker key has a claim";
         }
         if (call instanceof OmsCall.SetMemory set

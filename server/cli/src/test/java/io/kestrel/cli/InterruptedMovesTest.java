@@ -156,7 +156,8 @@ class InterruptedMovesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theRecordMovesAlthoughTheNewLedgerLosesItJustAfterTheKeeperHasStopped(boolean onlyTheDatabase) throws IOException {
+    void theRecordMovesAlthoughTheNewLedgerLosesItJustAfterTheKeeperHasStopped(boolean onlyTheDatabase)
+            throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
             loadUntilATrim(local);
             moveTheLeaders(local);
@@ -177,7 +178,11 @@ class InterruptedMovesTest {
 
     private void loadUntilATrim(TestCluster local) throws IOException {
         local.ok(Tapes.load(dir, 2_000, 1));
-        local.awaitStatus("a trim", status -> status.stream("trades-1").filter(now -> now.trimmedId() > 0).isPresent());
+        local.awaitStatus(
+                "a trim",
+                status -> status.stream("trades-1")
+                        .filter(now -> now.trimmedId() > 0)
+                        .isPresent());
     }
 
     /** The command meets what may be a frozen gateway of another folder, and so ends in step 3. */

@@ -119,20 +119,20 @@ class RestoredOntoEmptyLedgersTest {
 
     /** Returns the command for the statement of the restore's day, which has ended. */
     private static String restoreTheOlderOfTwoBackups(TestCluster local, Path dir) throws IOException {
-            Disks disks = new Disks(local, dir);
-            local.ok("add-ledger --hosts 127.0.0.1");
-            local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
-            local.ok("backup --hold-ms 1000 --to " + dir.resolve("old"));
-            local.ok("withdraw --account 1 --asset 0 --amount 300 --id payout");
-            local.ok("backup --hold-ms 1000 --to " + dir.resolve("new"));
-            local.ok("down");
-            for (String node : List.of("oms-1-a", "matching-1-a", "bus-1-a", "ledger-1", "ledger-2")) {
-                disks.erase(node);
-            }
-            local.ok("restore --bus-lost --accept-data-loss --generation 2 --from " + dir.resolve("old"));
-            local.ok("up");
-            local.ok("repair-bus --consumers-from " + dir.resolve("old"));
-            String restoresDay = statementOfADayThatEndsNow();
+        Disks disks = new Disks(local, dir);
+        local.ok("add-ledger --hosts 127.0.0.1");
+        local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
+        local.ok("backup --hold-ms 1000 --to " + dir.resolve("old"));
+        local.ok("withdraw --account 1 --asset 0 --amount 300 --id payout");
+        local.ok("backup --hold-ms 1000 --to " + dir.resolve("new"));
+        local.ok("down");
+        for (String node : List.of("oms-1-a", "matching-1-a", "bus-1-a", "ledger-1", "ledger-2")) {
+            disks.erase(node);
+        }
+        local.ok("restore --bus-lost --accept-data-loss --generation 2 --from " + dir.resolve("old"));
+        local.ok("up");
+        local.ok("repair-bus --consumers-from " + dir.resolve("old"));
+        String restoresDay = statementOfADayThatEndsNow();
         assertThat(local.ok(restoresDay)).noneMatch(line -> line.contains("payout"));
         local.ok("verify");
         return restoresDay;

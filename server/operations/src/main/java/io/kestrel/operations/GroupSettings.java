@@ -22,7 +22,8 @@ public final class GroupSettings {
     /** Whether the first group has gone on from a log that may lack changes which the others have. */
     static boolean mayHaveLostChanges(OmsClient first) {
         return hasVersions(first)
-                && first.query(new OmsCall.GetSettings(0), OmsReply.SettingsPage.class).wasForced();
+                && first.query(new OmsCall.GetSettings(0), OmsReply.SettingsPage.class)
+                        .wasForced();
     }
 
     /** Returns false, having done nothing, unless both groups {@link #hasVersions have versions}. */

@@ -38,7 +38,9 @@ record GivenUpRows(Cluster cluster, Backup backup) {
             Piece last = record.read(stream, lastId - 1);
             if (last instanceof Piece.Missing missing && missing.gap().cause() == Gap.Cause.UNPROVED) {
                 // A backup that ends with the jump was taken after it, from the ledgers that statements ask.
-                return Generations.isStart(lastId) ? whole : Optional.of(new Limit(missing.gap().from().id(), Optional.of(missing.gap())));
+                return Generations.isStart(lastId)
+                        ? whole
+                        : Optional.of(new Limit(missing.gap().from().id(), Optional.of(missing.gap())));
             }
             return last instanceof Piece.Held ? whole : Optional.empty();
         } catch (KestrelException unreadable) {
@@ -52,9 +54,11 @@ record GivenUpRows(Cluster cluster, Backup backup) {
         GenerationRecord generations = new GenerationRecord(cluster.file());
         long latest = generations.highest();
         if (generations.planOf(latest).isEmpty()) {
-            throw new KestrelException("the venue has been restored since this backup, and no ledger shows which rows of "
-                    + stream + " that gave up. Nothing was changed; start a ledger that has the record, use a later backup, or copy"
-                    + " generations/*.plan from beside the cluster's file on the host that restored it");
+            throw new KestrelException(
+                    "the venue has been restored since this backup, and no ledger shows which rows of "
+                            + stream
+                            + " that gave up. Nothing was changed; start a ledger that has the record, use a later backup, or copy"
+                            + " generations/*.plan from beside the cluster's file on the host that restored it");
         }
         for (long generation = latest; generation > backup.manifest().generation(); generation--) {
             Optional<Plan> plan = generations.planOf(generation).filter(Plan::losesData);

@@ -71,7 +71,8 @@ public final class LedgerRestorer {
 
     private void restore(Map<String, GivenUpRows.Limit> limits) throws IOException {
         restoreRequests();
-        forEachStream((name, stream, database) -> fill(name, backup.published(stream), requireNonNull(limits.get(stream)), database));
+        forEachStream((name, stream, database) ->
+                fill(name, backup.published(stream), requireNonNull(limits.get(stream)), database));
     }
 
     private Map<String, GivenUpRows.Limit> limitsByLedgers() throws IOException {
@@ -155,12 +156,15 @@ public final class LedgerRestorer {
         }
     }
 
-    private void fill(String name, Manifest.Published saved, GivenUpRows.Limit limit, Backfill database) throws IOException, SQLException {
+    private void fill(String name, Manifest.Published saved, GivenUpRows.Limit limit, Backfill database)
+            throws IOException, SQLException {
         long postedId = database.cursor().id();
         boolean whole = limit.lastId() == saved.last().id();
         if (backup.hasRecordOf(saved.name())) {
             try (InputStream record = Files.newInputStream(Backup.recordIn(backup.folder(), saved.name()))) {
-                database.load(record, whole ? saved.last() : limit.gap().map(Gap::from).orElse(new Position(limit.lastId(), 0)));
+                database.load(
+                        record,
+                        whole ? saved.last() : limit.gap().map(Gap::from).orElse(new Position(limit.lastId(), 0)));
             }
         }
         if (database.cursor().id() >= saved.after().id()) {
@@ -175,7 +179,8 @@ public final class LedgerRestorer {
                     name + "posted " + Wiring.range(postedId, database.cursor().id()) + " from the backup");
         }
         if (!whole) {
-            report.accept(name + "left out " + Wiring.range(limit.lastId(), saved.last().id()) + ", which a restore has given up");
+            report.accept(name + "left out "
+                    + Wiring.range(limit.lastId(), saved.last().id()) + ", which a restore has given up");
         }
         if (limit.gap().isPresent() && database.cursor().id() >= limit.lastId()) {
             database.passOver(limit.gap().get());

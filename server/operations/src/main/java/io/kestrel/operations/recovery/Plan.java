@@ -65,7 +65,10 @@ public record Plan(
 
     /** Empty if the stream is younger than the plan, or an earlier release made that. */
     Optional<Long> recordEndOf(String stream) {
-        return recordEnds.stream().filter(end -> end.stream.equals(stream)).map(RecordEnd::id).findFirst();
+        return recordEnds.stream()
+                .filter(end -> end.stream.equals(stream))
+                .map(RecordEnd::id)
+                .findFirst();
     }
 
     /** The restored stream's next message follows this. */

@@ -266,7 +266,8 @@ public final class Planner {
                 PlanAge.foldersBefore(cluster, generation),
                 withUnfinished(Plan::claims, loss.claims()),
                 choices.readsStandby() && !loss.isNothing(),
-                !record.proved() || unfinishedPlans().stream().anyMatch(Plan::recordUnproved), record.ends());
+                !record.proved() || unfinishedPlans().stream().anyMatch(Plan::recordUnproved),
+                record.ends());
     }
 
     /** The folders that told an unfinished restore of its keys can no longer be run. */

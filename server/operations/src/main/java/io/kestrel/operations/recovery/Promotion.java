@@ -162,7 +162,8 @@ public final class Promotion {
                         List.of(),
                         List.of(),
                         false,
-                        true, recordEndsIn(new Backup(folder, manifest)))
+                        true,
+                        recordEndsIn(new Backup(folder, manifest)))
                 .write(folder.resolve("plan"));
         writeReport(cut, folder, next);
     }
@@ -171,7 +172,8 @@ public final class Promotion {
         List<Plan.RecordEnd> ends = new ArrayList<>();
         for (String stream : Ledgers.streams(cluster.config())) {
             String sender = new Wiring(cluster.config()).senderOf(stream);
-            ends.add(new Plan.RecordEnd(stream, cut.positionsOf(sender).output(stream).last().id()));
+            ends.add(new Plan.RecordEnd(
+                    stream, cut.positionsOf(sender).output(stream).last().id()));
         }
         return ends;
     }

@@ -24,7 +24,8 @@ record RecordProof(Cluster cluster, Remains remains, StandbyLedger standby) {
                     : sender.positions().output(stream).last();
             long postedId = Math.max(remains.postedId(stream), standby.lastId(stream));
             proved &= end != null && postedId >= end.id();
-            ends.add(new Plan.RecordEnd(stream, Math.max(postedId, backup.published(stream).last().id())));
+            ends.add(new Plan.RecordEnd(
+                    stream, Math.max(postedId, backup.published(stream).last().id())));
         }
         return new Verdict(ends, proved);
     }

@@ -32,7 +32,8 @@ public record RecordHandover(Cluster cluster) {
 
     /** Whether the switchover has yet to register the new ledgers, whose cursors would hold the trim meanwhile. */
     public boolean precedesNewLedgers(Bus bus) {
-        return isPending(bus) && !cursorsOn(bus).contains(Ledgers.cursorOf(firstLedger().name()));
+        return isPending(bus)
+                && !cursorsOn(bus).contains(Ledgers.cursorOf(firstLedger().name()));
     }
 
     /** Call it once the keeper has given the first ledger the record, with this ID of the first group's changes. */
@@ -45,8 +46,11 @@ public record RecordHandover(Cluster cluster) {
         if (!wasFilled()) {
             return false;
         }
-        try (StoredRecord database = new StoredRecord(firstLedger(), cluster.config().id())) {
-            return database.exists() && database.lastId(Streams.changes(1)) >= Long.parseLong(Files.readString(filledFile()).strip());
+        try (StoredRecord database =
+                new StoredRecord(firstLedger(), cluster.config().id())) {
+            return database.exists()
+                    && database.lastId(Streams.changes(1))
+                            >= Long.parseLong(Files.readString(filledFile()).strip());
         }
     }
 

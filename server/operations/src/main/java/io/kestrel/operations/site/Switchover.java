@@ -110,7 +110,9 @@ public final class Switchover {
     }
 
     private long lastIdOf(String stream) throws IOException {
-        NodeStatus leader = requireNonNull(new Maintenance(cluster, progress).leaderOf("oms-" + Streams.source(stream)).replica());
+        NodeStatus leader = requireNonNull(new Maintenance(cluster, progress)
+                .leaderOf("oms-" + Streams.source(stream))
+                .replica());
         return Positions.of(leader).output(stream).last().id();
     }
 
@@ -137,7 +139,8 @@ public final class Switchover {
         }
         moveGroups();
         if (handover.isPending(cluster.bus()) && !handover.isFilled()) {
-            // The keeper's host may have lost its disk since the move began. Each keeper writes to its site's first ledger.
+            // The keeper's host may have lost its disk since the move began. Each keeper writes to its site's first
+            // ledger.
             NodeProcess.stop(List.of(cluster.process(handover.firstLedger().name())));
             stop(List.of(sites.keeperAt(sites.standby())));
             keeper.recall();
