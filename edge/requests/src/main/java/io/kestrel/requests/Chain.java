@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 
 /**
  * The one rule for whether the record is whole. Every part goes on from a point: the one that its cut names, or else its own start.
- * Another part must reach that point, under the same leader. Wherever none does, there is a {@link Hole}.
+ * Another part must reach that point, under the same leader. Wherever none does, there is a {@link Hole}. So there is where no part
+ * reaches one of the {@link LifeEnds}.
  *
  * <p>Only IDs and leaders' marks find holes. Times merely say which questions a hole concerns. See journal/record-as-one-chain.md.
  */
@@ -91,12 +92,14 @@ final class Chain {
             Point needed = summary(next.first()).goesOnFrom();
             int last = lastThatStartsBefore(needed, at);
             if (reached.isBefore(needed)) {
-                if (!isEmptyTail(at)) {
+                if (record.hadRows(reached, next.start()) || !isEmptyTail(at)) {
                     holes.add(missingIds(at - 1, next.start(), at));
                 }
             } else if (last >= 0 && stretches.get(last).end().isBefore(needed)) {
                 // A restore has gone back to an earlier life than the last.
                 holes.add(missingIds(last, next.start(), at));
+            } else if (record.hadRows(reached, next.start())) {
+                holes.add(missingIds(at - 1, next.start(), at));
             }
         }
         for (Part part : next.parts()) {

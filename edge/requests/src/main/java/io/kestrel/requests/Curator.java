@@ -78,6 +78,7 @@ public final class Curator {
         }
         shelf.findReturned(kept);
         if (jumps != comparedJumps) {
+            shelf.noteEnds();
             comparedJumps = jumps;
             compared.clear();
         }
@@ -140,7 +141,12 @@ public final class Curator {
                         ? keptFrom(peer, RequestRecord.pagesOf(peer, Point.START, 0), keptFromMs)
                         : kept;
             }
-            Question.Parts page = Question.Parts.CODEC.decode(peer.ask(new Question.ListParts(after, 0)));
+            Question.Parts page = RequestRecord.page(peer, after, 0);
+            for (Point end : page.lifeEnds()) {
+                if (!durable.isBefore(end)) {
+                    shelf.lifeEnds.extendTo(end);
+                }
+            }
             for (Part part : page.parts()) {
                 if (copied >= COPIES_A_STEP && after.isBefore(part.end())) {
                     return true;

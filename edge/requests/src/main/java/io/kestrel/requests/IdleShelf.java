@@ -22,7 +22,7 @@ public final class IdleShelf implements RequestSource {
     @Override
     public DirectBuffer ask(Question question) {
         return newestMs() < keptFromMs.getAsLong() && question instanceof Question.ListParts
-                ? Question.Parts.CODEC.encode(new Question.Parts(List.of(), false))
+                ? Question.Parts.CODEC.encode(Question.Parts.NONE)
                 : shelf.source().ask(question);
     }
 

@@ -67,11 +67,7 @@ public final class PastBook {
     public void add(RequestRecord record, Runnable drain, IntPredicate lostNothing, IntPredicate keptResults) {
         Chain chain = record.chain(Point.START, 0);
         Optional<Point> census = censusIn(record, chain);
-        if (census.isEmpty()) {
-            requireNoOrders(chain);
-            return;
-        }
-        Point start = census.get();
+        Point start = census.isPresent() ? census.get() : laterFounding(chain);
         int end = endOfNeeded(chain, start);
         if (end < 0) {
             drain.run();
@@ -294,8 +290,8 @@ public final class PastBook {
                 .count();
     }
 
-    /** A group that was founded after the time had none. */
-    private void requireNoOrders(Chain chain) {
+    /** A group that was founded after the time by its own clock may yet have had orders by matching's. */
+    private Point laterFounding(Chain chain) {
         Summary first = chain.stretches.isEmpty()
                 ? null
                 : chain.summary(chain.stretches.get(0).first());
@@ -306,6 +302,7 @@ public final class PastBook {
                                     ? ""
                                     : "; it starts at " + Instant.ofEpochMilli(first.startMs())));
         }
+        return first.part().start();
     }
 
     /** The place of the stretch that shows that nothing up to the time can follow, or -1. */

@@ -3,6 +3,7 @@ package io.kestrel.requests;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Recorded;
+import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Tag;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,8 +55,9 @@ public sealed interface Question {
         }
     }
 
-    /** In their order. */
-    record Parts(List<Part> parts, boolean more) {
+    /** In their order, with all the copy's {@link LifeEnds}. */
+    record Parts(List<Part> parts, boolean more, @Since(6) List<Recorded.Point> lifeEnds) {
+        static final Parts NONE = new Parts(List.of(), false, List.of());
         static final Codec<Parts> CODEC = Codec.of(Parts.class);
     }
 

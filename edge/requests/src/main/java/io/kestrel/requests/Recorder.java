@@ -137,7 +137,11 @@ public final class Recorder implements Closeable {
     void copyFrom(RequestSource other) throws IOException {
         load();
         KestrelException failure = null;
-        for (Part part : RequestRecord.partsOf(other, Point.START, 0)) {
+        Question.Parts first = RequestRecord.page(other, Point.START, 0);
+        for (Point end : first.lifeEnds()) {
+            shelf.lifeEnds.extendTo(end);
+        }
+        for (Part part : RequestRecord.pagesFrom(other, first).toList()) {
             try {
                 copy(other, part);
             } catch (KestrelException e) {

@@ -10,8 +10,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,6 +37,9 @@ public final class RequestRecord {
 
     /** The first copy to have listed each spool. Another copy's spool of that name may be of another branch. */
     private final Map<Part, RequestSource> holders = new HashMap<>();
+
+    /** What any copy has given as its {@link LifeEnds}. */
+    private final NavigableSet<Point> lifeEnds = new TreeSet<>();
 
     private String silence = "";
 
@@ -233,6 +238,12 @@ public final class RequestRecord {
         return new Chain(this, after, awaited, list(after, fromMs));
     }
 
+    /** Whether a copy knows of a part with requests or results that ends after one point and no later than another. */
+    boolean hadRows(Point after, Point through) {
+        Point end = lifeEnds.higher(after);
+        return end != null && !through.isBefore(end);
+    }
+
     /** What to add to the words for a gap. */
     String unlessSilent() {
         return silence.isEmpty() ? "" : ", unless a ledger has it that does not answer: " + silence;
@@ -243,7 +254,9 @@ public final class RequestRecord {
         List<Part> all = new ArrayList<>();
         for (RequestSource copy : List.copyOf(copies)) {
             try {
-                List<Part> parts = partsOf(copy, after, fromMs);
+                Question.Parts first = page(copy, after, fromMs);
+                lifeEnds.addAll(first.lifeEnds());
+                List<Part> parts = pagesFrom(copy, first).toList();
                 parts.stream().filter(part -> !part.sealed()).forEach(part -> holders.putIfAbsent(part, copy));
                 all.addAll(parts);
             } catch (KestrelException e) {
@@ -263,8 +276,12 @@ public final class RequestRecord {
 
     /** It asks for a page only once that is needed. */
     static Stream<Part> pagesOf(RequestSource copy, Point after, long fromMs) {
+        return pagesFrom(copy, page(copy, after, fromMs));
+    }
+
+    static Stream<Part> pagesFrom(RequestSource copy, Question.Parts first) {
         return Stream.iterate(
-                        page(copy, after, fromMs),
+                        first,
                         page -> !page.parts().isEmpty(),
                         page -> page.more()
                                 ? page(
@@ -273,11 +290,11 @@ public final class RequestRecord {
                                                 .get(page.parts().size() - 1)
                                                 .end(),
                                         0)
-                                : new Question.Parts(List.of(), false))
+                                : Question.Parts.NONE)
                 .flatMap(page -> page.parts().stream());
     }
 
-    private static Question.Parts page(RequestSource copy, Point after, long fromMs) {
+    static Question.Parts page(RequestSource copy, Point after, long fromMs) {
         return Question.Parts.CODEC.decode(copy.ask(new Question.ListParts(after, fromMs)));
     }
 

@@ -44,7 +44,11 @@ public final class Results {
     }
 
     static boolean isCensus(long[] row) {
-        return kindOf(row) == OrderEvent.Kind.OPEN || kindOf(row) == OrderEvent.Kind.WAITING;
+        return isCensusKind(KIND.of(row));
+    }
+
+    static boolean isCensusKind(long code) {
+        return code == Columns.code(OrderEvent.Kind.OPEN) || code == Columns.code(OrderEvent.Kind.WAITING);
     }
 
     /** Whether it is an order's last. */

@@ -12,13 +12,15 @@ import io.kestrel.requests.parquet.ParquetReader;
 import io.kestrel.requests.parquet.ParquetWriter;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -33,6 +35,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,7 @@ public final class Shelf {
 
     final Path folder;
     final String cluster;
+    final LifeEnds lifeEnds;
 
     private final NavigableSet<Part> sealed = new ConcurrentSkipListSet<>(BY_END);
 
@@ -80,6 +84,7 @@ public final class Shelf {
     private Shelf(Path folder, String cluster) {
         this.folder = folder;
         this.cluster = cluster;
+        lifeEnds = new LifeEnds(folder);
     }
 
     public RequestSource source() {
@@ -117,7 +122,9 @@ public final class Shelf {
         sealed.clear();
         spooledParts().forEach(this::removeSpooled);
         List<Path> spools = new ArrayList<>();
-        for (Path file : files()) {
+        List<Path> files = files();
+        lifeEnds.load(files);
+        for (Path file : files) {
             Part.ofFile(file).filter(part -> isInPlace(part, file)).ifPresent(this::put);
             if (Part.startOfSpool(file).isPresent()) {
                 spools.add(file);
@@ -153,7 +160,34 @@ public final class Shelf {
         synchronized (this) {
             if (Files.exists(file)) {
                 put(part);
+                noteEnd(part);
             }
+        }
+    }
+
+    /** For the parts of an earlier release, and those that were installed just before a crash. */
+    void noteEnds() throws IOException {
+        for (Part part : sealed.descendingSet()) {
+            noteEnd(part);
+        }
+    }
+
+    private void noteEnd(Part part) throws IOException {
+        if (!lifeEnds.reaches(part.end()) && mayHaveRequestOrResult(part)) {
+            lifeEnds.extendTo(part.end());
+        }
+    }
+
+    private boolean mayHaveRequestOrResult(Part part) throws IOException {
+        try (ParquetReader requests = ParquetReader.open(part.fileIn(folder, PartTable.REQUESTS));
+                ParquetReader results = ParquetReader.open(part.fileIn(folder, PartTable.RESULTS))) {
+            boolean found = requests.groups() > 0;
+            for (int group = 0; group < results.groups() && !found; group++) {
+                found = !LongStream.of(results.read(group, Results.KIND)).allMatch(Results::isCensusKind);
+            }
+            return found;
+        } catch (DamagedException | NoSuchFileException e) {
+            return true;
         }
     }
 
@@ -181,14 +215,21 @@ public final class Shelf {
     }
 
     private List<Path> files() throws IOException {
-        if (Files.notExists(folder)) {
-            return List.of();
-        }
-        try (Stream<Path> files = Files.walk(folder, 2, FileVisitOption.FOLLOW_LINKS)) {
-            return files.toList();
-        } catch (UncheckedIOException e) {
-            throw new IOException(e.getMessage(), e);
-        }
+        List<Path> files = new ArrayList<>();
+        Files.walkFileTree(folder, Set.of(FileVisitOption.FOLLOW_LINKS), 2, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                files.add(file);
+                return FileVisitResult.CONTINUE;
+            }
+
+            /** Other threads rename and delete files meanwhile. */
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
+                return e instanceof NoSuchFileException ? FileVisitResult.CONTINUE : super.visitFileFailed(file, e);
+            }
+        });
+        return files;
     }
 
     boolean isLoaded() {
@@ -438,6 +479,7 @@ public final class Shelf {
         }
         sync(dayOf(part));
         put(part);
+        noteEnd(part);
         for (Part replaced : held) {
             if (!replaced.equals(part)) {
                 delete(replaced);

@@ -2,6 +2,7 @@ package io.kestrel.requests;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.NoOtherCase;
+import io.kestrel.protocol.Recorded.Point;
 import io.kestrel.protocol.Writer;
 import io.kestrel.requests.parquet.Column;
 import io.kestrel.requests.parquet.DamagedException;
@@ -46,17 +47,18 @@ record ShelfReader(Shelf shelf) implements RequestSource {
 
     /** The next page starts after this one's last end, so parts that end alike stay together. */
     private Question.Parts page(Question.ListParts list) {
+        List<Point> lifeEnds = shelf.lifeEnds.all();
         List<Part> page = new ArrayList<>();
         for (Iterator<Part> parts = shelf.after(list.after(), list.fromMs()).iterator(); parts.hasNext(); ) {
             Part part = parts.next();
             if (page.size() >= MOST_PARTS
                     && part.sealed()
                     && page.get(page.size() - 1).end().isBefore(part.end())) {
-                return new Question.Parts(page, true);
+                return new Question.Parts(page, true, lifeEnds);
             }
             page.add(part);
         }
-        return new Question.Parts(page, false);
+        return new Question.Parts(page, false, lifeEnds);
     }
 
     private DirectBuffer accept(RecordGap gap) {

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -417,8 +418,9 @@ final class RecordGapsTest {
         assertHasAll(copy.record());
     }
 
-    @Test
-    void soDoesOneThatARestoreHasUndoneAlthoughItLeavesNoGap() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDayThatARestoreHasUndoneIsMissedByEveryCopyUntilItIsBack(boolean leavesAMountPoint) throws IOException {
         venue.refuse(false, 5);
         TestCopy copy = copy("a");
         venue.lose(
@@ -433,13 +435,23 @@ final class RecordGapsTest {
         Files.move(day, folder.resolve("away"));
         Files.createSymbolicLink(day, folder.resolve("cold"));
 
-        String meanwhile = copy.curate(9, venue.timeMs).gap();
-        KnownBug.expectFailure(
-                "shelf-3", "not to be empty", () -> assertThat(meanwhile).isNotEmpty());
+        if (leavesAMountPoint) {
+            Files.createDirectory(folder.resolve("cold"));
+        }
 
-        Files.move(folder.resolve("away"), folder.resolve("cold"));
-        copy.curate(9, venue.timeMs);
-        assertHasAll(copy.record());
+        assertThat(copy.curate(9, venue.timeMs).gap()).isNotEmpty();
+        stop(copy);
+        TestCopy restarted = copy("a").catchUp();
+        RequestSource source = restarted.shelf.source();
+        assertThatThrownBy(() -> restarted.rows(1, PartTable.REQUESTS)).isInstanceOf(NotRecordedException.class);
+        assertThat(copy("emptied").catchUp(source).curate(9, venue.timeMs, source).gap()).isNotEmpty();
+        RecordBackup.Taken taken = new RecordBackup(copy("backup").shelf)
+                .take(List.of(source), venue.upstream(1), restarted.recorder.end().id());
+        assertThat(taken.record().gaps(0)).hasSize(1);
+
+        Files.move(folder.resolve("away"), folder.resolve("cold"), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(restarted.curate(9, venue.timeMs).gap()).isEmpty();
+        assertHasAll(restarted.record());
     }
 
     /** The copy "a", whose first day has two parts and is in the folder "cold". */

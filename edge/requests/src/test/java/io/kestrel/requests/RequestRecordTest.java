@@ -16,7 +16,6 @@ import io.kestrel.protocol.Result;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -275,9 +274,7 @@ final class RequestRecordTest {
         venue.skewMs = -20_000;
         venue.trade(200);
         venue.drain();
-        List<TestCopy> copies = copiesOf(venue);
-
-        KnownBug.expectFailure("shelf-4", "but was: [{}, {}, {}, {}]", () -> assertBooksFrom(0, 11, venue, copies));
+        assertBooksFrom(0, 11, venue, copiesOf(venue));
     }
 
     @Test
