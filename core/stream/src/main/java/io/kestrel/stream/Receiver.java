@@ -36,6 +36,11 @@ public interface Receiver {
         return false;
     }
 
+    /** Whether a restore leaves its messages with it, so that the sender's trim point can pass some that are not consumed. */
+    default boolean outlivesRestores() {
+        return false;
+    }
+
     /** The named consumers as last seen, if the receiver keeps track of them. Only for status. */
     default List<BusCall.Cursor> consumers() {
         return List.of();

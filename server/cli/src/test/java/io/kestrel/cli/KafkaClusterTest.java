@@ -23,7 +23,6 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Outcome;
-import io.kestrel.testkit.KnownBug;
 import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
@@ -432,11 +432,12 @@ class KafkaClusterTest {
 
             ClusterStatus status = test.awaitStatus(
                     "health", now -> now.nodes().stream().allMatch(ClusterStatus.NodeState::isHealthy));
-            long consumedId = status.stream(RESULTS).orElseThrow().consumedId();
-            KnownBug.expectFailure(
-                    "shelf-5",
-                    "consumed",
-                    () -> assertThat(consumedId).as("consumed").isZero());
+            assertThat(status.stream(RESULTS).orElseThrow().consumedId()).isZero();
+            test.awaitStatus(
+                    "the consumers that do read",
+                    now -> Stream.of("trades-1", "changes-1")
+                            .map(name -> now.stream(name).orElseThrow())
+                            .allMatch(stream -> stream.consumedId() == stream.lastId()));
         }
     }
 

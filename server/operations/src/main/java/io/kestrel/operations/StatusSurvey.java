@@ -160,7 +160,7 @@ public final class StatusSurvey {
                 group,
                 output.last().id(),
                 Math.max(trimmedId, publishing ? output.publishedId() : Math.max(output.publishedId(), receivedId)),
-                Math.max(trimmedId, output.consumedId()),
+                output.consumedId(),
                 trimmedId,
                 output.heldBytes(),
                 led ? output.stuck() : nodes.whyLeaderless(group),

@@ -126,9 +126,10 @@ public final class Publisher {
         return Math.max(publishedId, buffer.trimmedId());
     }
 
-    /** How much the receiver's consumers have durably committed. */
+    /** How much the receiver's consumers are known to have durably committed. */
     public long consumedId() {
-        return Math.max(consumedId, buffer.trimmedId());
+        boolean trimShowsIt = !receiver.outlivesRestores() || Generations.isFounding(buffer.trimmed());
+        return trimShowsIt ? Math.max(consumedId, buffer.trimmedId()) : consumedId;
     }
 
     /** How much has been consumed, and then held by the receiver for the margin. */

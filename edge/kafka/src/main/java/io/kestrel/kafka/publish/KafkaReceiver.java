@@ -93,6 +93,11 @@ public final class KafkaReceiver implements Receiver {
     }
 
     @Override
+    public boolean outlivesRestores() {
+        return true;
+    }
+
+    @Override
     public long timeoutNs() {
         return TIMEOUT_NS;
     }
