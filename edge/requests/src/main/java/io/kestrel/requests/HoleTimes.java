@@ -1,7 +1,9 @@
 package io.kestrel.requests;
 
 import io.kestrel.protocol.Recorded.Point;
+import io.kestrel.protocol.Recorded;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -16,7 +18,7 @@ record HoleTimes(RequestRecord record, Chain chain, Chain.Hole hole, int account
         if (table == PartTable.REQUESTS) {
             return hole.lastMs() >= fromMs && (hole.firstMs() <= toMs || !followsRequestsThrough(toMs));
         }
-        return (hole.lastMs() >= fromMs || hole.lastMs() + aheadMs() >= fromMs)
+        return (hole.lastMs() >= fromMs || lastResultMs() >= fromMs)
                 && (hole.firstMs() <= toMs || !followsResultsThrough(toMs));
     }
 
@@ -66,15 +68,31 @@ record HoleTimes(RequestRecord record, Chain chain, Chain.Hole hole, int account
         return groups;
     }
 
-    /** The most that matching's clocks can be ahead, by the receipts on either side. */
-    private long aheadMs() {
-        return IntStream.of(hole.last(), hole.next())
+    /** No result in the hole is later. The next cut says so, but one of the fifth rules leaves only the nearest receipts to go by. */
+    private long lastResultMs() {
+        for (int at = hole.next(); at < chain.stretches.size(); at++) {
+            for (Recorded.Cut cut : chain.summary(chain.stretches.get(at).first()).cut()) {
+                if (cut.matchedMs() != 0) {
+                    return cut.matchedMs();
+                }
+                OptionalLong aheadMs = aheadMs(at == hole.next() ? hole.last() : at - 1, at);
+                if (aheadMs.isPresent()) {
+                    return hole.lastMs() + aheadMs.getAsLong();
+                }
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** The most that matching's clocks can be ahead, by the receipts of two stretches. */
+    private OptionalLong aheadMs(int one, int other) {
+        return IntStream.of(one, other)
                 .filter(at -> at >= 0 && at < chain.stretches.size())
                 .mapToObj(at -> new Question.Scan(
                         chain.stretches.get(at).first(), PartTable.REQUESTS, Question.Filter.ALL, 0, SAMPLED_ROWS))
                 .flatMap(sample -> record.scan(sample).decode(PartTable.REQUESTS).stream())
                 .filter(row -> RequestTable.TIME.isIn(row) && RequestTable.SEQUENCE.isIn(row))
                 .mapToLong(RequestTable.MATCHED_AFTER_MS::of)
-                .reduce(0, Math::max);
+                .max();
     }
 }

@@ -84,6 +84,9 @@ public final class PastBook {
         requireWhole(chain, first, last);
         Optional<NotRecordedException> ifAReceiptIsDue =
                 requireNoResultLost(chain, first, last, lostNothing, keptResults);
+        if (last < all.size() && isRestoredSince(start, all.get(last))) {
+            requireNotRestoredYet(record, chain, last);
+        }
         long dueBefore = receiptsDue();
         var filter = new Question.Filter(0, instrument.id());
         for (int at = first; at < all.size() && at <= last && !isRestoredSince(start, all.get(at)); at++) {
@@ -104,6 +107,18 @@ public final class PastBook {
             throw new NotRecordedException(
                     "the record of requests does not say whether an order had reached its book at "
                             + Instant.ofEpochMilli(timeMs));
+        }
+    }
+
+    /** If matching's clock is behind, the restored venue has rows of times before the restore's. */
+    private void requireNotRestoredYet(RequestRecord record, Chain chain, int restored) {
+        for (Stretch stretch : chain.stretches.subList(restored, chain.stretches.size())) {
+            if (hasRowOfMatching(record, stretch, rowMs -> rowMs <= timeMs)) {
+                throw new NotRecordedException(Instant.ofEpochMilli(timeMs)
+                        + " is after a restore by matching's clock, but before it by order management's");
+            } else if (passes(chain, stretch)) {
+                return;
+            }
         }
     }
 
@@ -229,7 +244,7 @@ public final class PastBook {
                     var start = new Point(summary.part().life(), census.afterId());
                     if (census.matchingGroup() == instrument.matchingGroup()
                             && census.timeMs() <= timeMs
-                            && !followsLaterRows(record, chain, start)) {
+                            && !followsLaterRows(record, chain, start, census.matchedMs())) {
                         return Optional.of(start);
                     }
                 }
@@ -239,16 +254,19 @@ public final class PastBook {
     }
 
     /** If matching's clock is ahead, a census has the effects of rows that are dated after it. */
-    private boolean followsLaterRows(RequestRecord record, Chain chain, Point census) {
+    private boolean followsLaterRows(RequestRecord record, Chain chain, Point census, long matchedMs) {
         int first = placeOf(census, chain);
         // A row that is later than what follows it has the time of a clock that has since been set back.
         long nextMs = chain.stretches.stream()
                 .skip(first)
-                .limit(QUIET_PARTS)
+                .limit(timeMs < matchedMs ? Long.MAX_VALUE : QUIET_PARTS)
                 .mapToLong(stretch -> chain.summary(stretch.last()).reachedMs(instrument.matchingGroup()))
                 .filter(reachedMs -> reachedMs > 0)
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
+        if (timeMs < matchedMs && matchedMs <= nextMs) {
+            return true;
+        }
         for (int at = first - 1, quiet = 0; at >= 0 && quiet < QUIET_PARTS && nextMs > timeMs; at--) {
             Stretch stretch = chain.stretches.get(at);
             if (hasRowOfMatching(record, stretch, rowMs -> timeMs < rowMs && rowMs <= nextMs)) {

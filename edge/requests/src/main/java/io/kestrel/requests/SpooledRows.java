@@ -260,7 +260,7 @@ final class SpooledRows implements Closeable {
         } else if (mark instanceof Recorded.Counted census) {
             Group group = groups[census.matchingGroup()];
             long holdsMs = Math.max(census.timeMs(), Math.max(group.receiptMs, group.resultMs));
-            censuses.add(new Recorded.Counted(census.matchingGroup(), census.afterId(), holdsMs));
+            censuses.add(new Recorded.Counted(census.matchingGroup(), census.afterId(), holdsMs, census.matchedMs()));
         } else {
             throw new NoOtherCase(mark);
         }

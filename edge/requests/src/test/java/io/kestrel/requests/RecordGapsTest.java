@@ -168,17 +168,81 @@ final class RecordGapsTest {
                 .isZero();
     }
 
-    @Test
-    void soAreTheyIfNoReceiptBesideTheGapShowsThatClock() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void soAreTheyIfNoReceiptBesideTheGapShowsThatClock(int rules) throws IOException {
+        venue = new TestVenue(1, rules);
         venue.skewMs = 1_000;
         long fromMs = venue.timeMs + 500;
         var account = withoutWhatHappensIn(this::cancelOne, () -> {});
 
+        assertThatThrownBy(() -> count(account, PartTable.RESULTS, fromMs, Long.MAX_VALUE))
+                .isInstanceOf(NotRecordedException.class);
+        if (rules == 6) {
+            assertThat(count(account, PartTable.RESULTS, fromMs + 1_000, Long.MAX_VALUE)).isZero();
+        }
+    }
+
+    @Test
+    void aCensusDoesNotHoldBeforeAFastClocksRowsHoweverManyQuietPartsLieBetween() {
+        venue = new TestVenue(1, 6);
+        venue.skewMs = 10_000;
+        rest(1);
+        long betweenMs = venue.timeMs + venue.skewMs;
+        rest(1);
+        for (int part = 0; part < 30; part++) {
+            venue.refuse(false, 5);
+            seal();
+        }
+
+        assertThat(bids(copy("a").catchUp(), betweenMs, false)).isEqualTo(Map.of(50L, BigInteger.ONE));
+    }
+
+    @Test
+    void aRestoredBookIsNotGivenForATimeThatAFastClockPutsBeforeTheRestore() throws IOException {
+        long lostMs = loseATimeOfAFastClock(6);
+        TestCopy copy = copy("a").catchUp();
+
+        assertThatThrownBy(() -> bids(copy, lostMs, false)).isInstanceOf(NotRecordedException.class);
+        assertThat(bids(copy, venue.timeMs + venue.skewMs, false)).isEqualTo(Map.of(50L, BigInteger.TWO));
+    }
+
+    @Test
+    void norIsItInARecordOfTheFifthRules() throws IOException {
+        long lostMs = loseATimeOfAFastClock(5);
+        TestCopy copy = copy("a").catchUp();
+
         KnownBug.expectFailure(
                 "skew-2",
                 "to raise a throwable",
-                () -> assertThatThrownBy(() -> count(account, PartTable.RESULTS, fromMs, Long.MAX_VALUE))
-                        .isInstanceOf(NotRecordedException.class));
+                () -> assertThatThrownBy(() -> bids(copy, lostMs, false)).isInstanceOf(NotRecordedException.class));
+    }
+
+    @Test
+    void norIsTheOldBookForATimeThatASlowClockPutsAfterIt() throws IOException {
+        venue.timeMs += 20_000;
+        venue.skewMs = -10_000;
+        rest(1);
+        long beforeMs = venue.timeMs + venue.skewMs;
+        TestCopy copy = copy("a").catchUp();
+        venue.lose(() -> {}, true);
+        rest(1);
+        copy.catchUp();
+
+        assertThatThrownBy(() -> bids(copy, venue.timeMs + venue.skewMs, true)).isInstanceOf(NotRecordedException.class);
+        assertThat(bids(copy, beforeMs, true)).isEqualTo(Map.of(50L, BigInteger.ONE));
+    }
+
+    /** Returns matching's time in the middle of what a restore loses. */
+    private long loseATimeOfAFastClock(int rules) throws IOException {
+        venue = new TestVenue(1, rules);
+        venue.skewMs = 10_000;
+        rest(1);
+        stop(copy("a").catchUp());
+        long lostMs = venue.timeMs + venue.skewMs + 50;
+        venue.lose(() -> venue.timeMs += 100, true);
+        rest(1);
+        return lostMs;
     }
 
     @Test

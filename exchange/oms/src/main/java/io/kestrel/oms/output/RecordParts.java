@@ -87,11 +87,21 @@ public final class RecordParts {
             cut(before, timeMs);
             noteLeader(timeMs);
             beginCensus(timeMs);
+            if (state.venue.hasRules6() && Generations.of(before.id()) < Generations.of(outbox.lastId())) {
+                awaitAReceiptOfEach();
+            }
             count(CENSUS_SLICE_ORDERS, timeMs);
         } else {
             noteLeader(timeMs);
         }
         noteEnd();
+    }
+
+    /** Only a receipt shows when a restored venue began by matching's clock. The restore's halt brings one. */
+    private void awaitAReceiptOfEach() {
+        for (int group : state.venue.matchingGroups()) {
+            sentBeforeCensus.set(group, Math.max(sentBeforeCensus.get(group), state.sent.lastAnswered(group) + 1));
+        }
     }
 
     private void noteLeader(long timeMs) {
@@ -167,7 +177,7 @@ public final class RecordParts {
                 && !isCounting()
                 && state.sent.lastAnswered(matchingGroup) >= sentBeforeCensus.get(matchingGroup)) {
             counted.set(matchingGroup, words.get(CENSUSES));
-            write(new Recorded.Counted(matchingGroup, words.get(CENSUS_AFTER_ID), timeMs));
+            write(new Recorded.Counted(matchingGroup, words.get(CENSUS_AFTER_ID), timeMs, writer.matchedMs(matchingGroup)));
         }
     }
 
@@ -194,7 +204,18 @@ public final class RecordParts {
         words.set(CUT_MS, timeMs);
         noteSent(sentBeforeCut);
         boolean founding = before.life() == 0 && state.accounts.lastSlot() == 0;
-        write(new Recorded.Cut(words.get(LIFE), timeMs, before, founding, words.get(LED_MS)));
+        write(new Recorded.Cut(words.get(LIFE), timeMs, before, founding, words.get(LED_MS), matchedMs()));
+    }
+
+    private long matchedMs() {
+        long latestMs = 1;
+        for (int group : state.venue.matchingGroups()) {
+            if (writer.matchedMs(group) == 0 && state.sent.lastAnswered(group) > 0) {
+                return 0;
+            }
+            latestMs = Math.max(latestMs, writer.matchedMs(group));
+        }
+        return latestMs;
     }
 
     private void beginCensus(long timeMs) {
@@ -234,7 +255,7 @@ public final class RecordParts {
     }
 
     private void write(Recorded mark) {
-        Recorded.CODEC.write(mark, outbox.begin());
+        Recorded.CODEC.write(mark, outbox.begin(), state.venue.rulesVersion());
         outbox.end();
     }
 }

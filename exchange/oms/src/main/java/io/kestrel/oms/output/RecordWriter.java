@@ -6,6 +6,7 @@ import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OrderCursor;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.CancelReason;
+import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Recorded;
@@ -13,6 +14,7 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.machine.FlatResult;
 import io.kestrel.protocol.machine.Notice;
 import io.kestrel.state.Fields;
+import io.kestrel.state.LongArray;
 import io.kestrel.stream.Outbox;
 import java.util.stream.Stream;
 
@@ -27,6 +29,9 @@ public final class RecordWriter {
     private final OrderEvent[] events =
             Stream.of(OrderEvent.Kind.values()).map(RecordWriter::eventOf).toArray(OrderEvent[]::new);
 
+    /** By matching group: the time of its last receipt or result under the sixth rules. */
+    private final LongArray matchedMs;
+
     private long batchTimeMs;
     private boolean timeIsDue;
 
@@ -34,6 +39,17 @@ public final class RecordWriter {
         venue = state.venue;
         accounts = state.accounts;
         this.outbox = outbox;
+        matchedMs = state.sinceRules6.array(Instrument.MAX_MATCHING_GROUP + 1);
+    }
+
+    long matchedMs(int group) {
+        return matchedMs.get(group);
+    }
+
+    private void noteMatched(int group, long timeMs) {
+        if (venue.hasRules6() && matchedMs.get(group) != timeMs) {
+            matchedMs.set(group, timeMs);
+        }
     }
 
     private static OrderEvent eventOf(OrderEvent.Kind kind) {
@@ -73,6 +89,7 @@ public final class RecordWriter {
     }
 
     public void receipt(int group, long firstPlace, int count, long firstSequence, long timeMs) {
+        noteMatched(group, timeMs);
         if (venue.hasRules5()) {
             outbox.begin()
                     .u8(Recorded.RECEIPT)
@@ -87,6 +104,10 @@ public final class RecordWriter {
 
     /** Called once the order has counted a fill or has its new terms, but before {@code lots} are taken off. */
     public void result(OrderCursor order, FlatResult result, boolean maker, long lots, int group, long resultId) {
+        // Results can lag behind receipts.
+        if (result.timeMs > matchedMs.get(group)) {
+            noteMatched(group, result.timeMs);
+        }
         OrderEvent event = events[result.kind];
         event.maker = maker;
         event.auction = result.auction;
@@ -110,6 +131,7 @@ public final class RecordWriter {
 
     /** A trigger comes in no order with the stop's results, so its terms are matching's and not the order's. */
     public void triggered(Notice.Triggered stop, int group, long timeMs) {
+        noteMatched(group, timeMs);
         OrderEvent event = events[OrderEvent.Kind.TRIGGERED.ordinal()];
         event.account = stop.account();
         event.request = stop.request();
