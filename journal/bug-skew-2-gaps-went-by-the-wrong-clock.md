@@ -1,6 +1,6 @@
 # skew-2: the times of a gap in the record went by the wrong clock
 
-Found by a model that read `Chain.missingIds`. It was shown on the real state machines in one process. **One case is open.**
+Found by a model that read `Chain.missingIds`. It was shown on the real state machines in one process. **It is open for what was recorded under the rules of 0.5.0.**
 
 **How it showed.** Beside a part that every ledger had lost, a range of times passed for whole although it lacked rows.
 
@@ -15,9 +15,20 @@ Found by a model that read `Chain.missingIds`. It was shown on the real state ma
 | Want a later result of every matching group | A group that never trades would bar all results before a gap, for every account |
 | End the gap at each group's first result behind it | The retention leaves a gap too, so a quiet group would bar times that are kept |
 
-**Open.** The record does not say what matching's clock read at a cut. So where no receipt or result near a gap, a census or a restore shows that the clocks differ, they are taken to agree.
-A question about a time within that difference can then lack lost results, or get the book of another moment. A proof needs that time in every cut, which changes the stream's and the files' format.
+**What that left.** The record did not say what matching's clock read. Where no receipt or result near a gap, a census or a restore showed that the clocks differed, they were taken to agree.
 
-**Cost.** Before a gap, results are refused from the last result of each matching group that the account awaits. A question for results from a time reads one more page.
+| Case | The second fix |
+| --- | --- |
+| Lost results are later than their gap | Under rules 6 each cut has the latest time of any receipt or result before it, which ends the gap. An older cut with no receipt beside it ends nothing |
+| A census has the effects of later rows, over 24 parts before it | Under rules 6 its end has that group's last time |
+| A fast clock puts a time before a restore, and the restored book was given | Under rules 6 the restore's census holds only from matching's first receipt |
+| A slow clock puts a time after a restore, and the old book was given | It is refused if the restored venue has a row of that book by then |
 
-**Tests.** Four in `RecordGapsTest`, from `aResultOfAFastClock...` on. The first three failed before the fix, and the last expects the open case to fail.
+Asking matching for its time at every cut would need no new field, but an idle venue would never be idle, and a backup would have to wait for the answers.
+
+**Open.** Parts of rules 5 lack those times, and nothing can add them. Their gaps go by the nearest receipts, which may be another matching group's, and the second and third cases remain. Refusing instead would bar every quiet hour of those records.
+
+**Cost.** Before a gap, results are refused from the last result of each matching group that the account awaits. After a gap that ends within a part, they are refused until that part is sealed, and then through its end.
+Order management compares one more word for each result and receipt, which was not measured.
+
+**Tests.** Eight in `RecordGapsTest`, from `aResultOfAFastClock...` on. `norIsItInARecordOfTheFifthRules` is expected to fail, and the others failed before their fixes.

@@ -38,7 +38,13 @@ public sealed interface Recorded {
      * @param matchedMs the latest of the matching groups' times, by the last receipt or result of each. It is zero if that is unknown
      */
     @Tag(CUT)
-    record Cut(long life, long timeMs, Point before, boolean founding, long ledMs, @Since(6) long matchedMs) implements Recorded {}
+    record Cut(
+            long life,
+            long timeMs,
+            Point before,
+            boolean founding,
+            long ledMs,
+            @Since(6) long matchedMs) implements Recorded {}
 
     /** A leader's first entry. Two logs that have reached the same ID since the same one of these have the same messages. */
     @Tag(133)
@@ -50,7 +56,11 @@ public sealed interface Recorded {
      * @param matchedMs the time of that group's last receipt or result, or zero
      */
     @Tag(132)
-    record Counted(int matchingGroup, long afterId, long timeMs, @Since(6) long matchedMs) implements Recorded {}
+    record Counted(
+            int matchingGroup,
+            long afterId,
+            long timeMs,
+            @Since(6) long matchedMs) implements Recorded {}
 
     /** A place in the record, just after a message. {@code life} is as in {@link Epoch#life}. */
     record Point(long life, long id) implements Comparable<Point> {

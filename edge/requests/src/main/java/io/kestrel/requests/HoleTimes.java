@@ -1,7 +1,7 @@
 package io.kestrel.requests;
 
-import io.kestrel.protocol.Recorded.Point;
 import io.kestrel.protocol.Recorded;
+import io.kestrel.protocol.Recorded.Point;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -71,7 +71,8 @@ record HoleTimes(RequestRecord record, Chain chain, Chain.Hole hole, int account
     /** No result in the hole is later. The next cut says so, but one of the fifth rules leaves only the nearest receipts to go by. */
     private long lastResultMs() {
         for (int at = hole.next(); at < chain.stretches.size(); at++) {
-            for (Recorded.Cut cut : chain.summary(chain.stretches.get(at).first()).cut()) {
+            for (Recorded.Cut cut :
+                    chain.summary(chain.stretches.get(at).first()).cut()) {
                 if (cut.matchedMs() != 0) {
                     return cut.matchedMs();
                 }

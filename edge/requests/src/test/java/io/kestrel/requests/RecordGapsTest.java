@@ -179,7 +179,8 @@ final class RecordGapsTest {
         assertThatThrownBy(() -> count(account, PartTable.RESULTS, fromMs, Long.MAX_VALUE))
                 .isInstanceOf(NotRecordedException.class);
         if (rules == 6) {
-            assertThat(count(account, PartTable.RESULTS, fromMs + 1_000, Long.MAX_VALUE)).isZero();
+            assertThat(count(account, PartTable.RESULTS, fromMs + 1_000, Long.MAX_VALUE))
+                    .isZero();
         }
     }
 
@@ -229,7 +230,8 @@ final class RecordGapsTest {
         rest(1);
         copy.catchUp();
 
-        assertThatThrownBy(() -> bids(copy, venue.timeMs + venue.skewMs, true)).isInstanceOf(NotRecordedException.class);
+        assertThatThrownBy(() -> bids(copy, venue.timeMs + venue.skewMs, true))
+                .isInstanceOf(NotRecordedException.class);
         assertThat(bids(copy, beforeMs, true)).isEqualTo(Map.of(50L, BigInteger.ONE));
     }
 
@@ -508,9 +510,16 @@ final class RecordGapsTest {
         TestCopy restarted = copy("a").catchUp();
         RequestSource source = restarted.shelf.source();
         assertThatThrownBy(() -> restarted.rows(1, PartTable.REQUESTS)).isInstanceOf(NotRecordedException.class);
-        assertThat(copy("emptied").catchUp(source).curate(9, venue.timeMs, source).gap()).isNotEmpty();
+        assertThat(copy("emptied")
+                        .catchUp(source)
+                        .curate(9, venue.timeMs, source)
+                        .gap())
+                .isNotEmpty();
         RecordBackup.Taken taken = new RecordBackup(copy("backup").shelf)
-                .take(List.of(source), venue.upstream(1), restarted.recorder.end().id());
+                .take(
+                        List.of(source),
+                        venue.upstream(1),
+                        restarted.recorder.end().id());
         assertThat(taken.record().gaps(0)).hasSize(1);
 
         Files.move(folder.resolve("away"), folder.resolve("cold"), StandardCopyOption.REPLACE_EXISTING);

@@ -177,7 +177,8 @@ public final class RecordParts {
                 && !isCounting()
                 && state.sent.lastAnswered(matchingGroup) >= sentBeforeCensus.get(matchingGroup)) {
             counted.set(matchingGroup, words.get(CENSUSES));
-            write(new Recorded.Counted(matchingGroup, words.get(CENSUS_AFTER_ID), timeMs, writer.matchedMs(matchingGroup)));
+            write(new Recorded.Counted(
+                    matchingGroup, words.get(CENSUS_AFTER_ID), timeMs, writer.matchedMs(matchingGroup)));
         }
     }
 

@@ -40,7 +40,11 @@ public final class Route {
 
     /** A stream that readers subscribe to, and that is trimmed by a rule of its own. */
     public Route(MessageBuffer buffer, Proposer proposer, LongSupplier consumedId, LongSupplier unneededId) {
-        this(buffer, List.of(), () -> Math.max(buffer.trimmed().id(), consumedId.getAsLong()), new Trimmer(buffer, proposer, unneededId));
+        this(
+                buffer,
+                List.of(),
+                () -> Math.max(buffer.trimmed().id(), consumedId.getAsLong()),
+                new Trimmer(buffer, proposer, unneededId));
     }
 
     private Route(MessageBuffer buffer, List<Publisher> publishers, LongSupplier consumedId, Trimmer trimmer) {
