@@ -1,11 +1,12 @@
 package io.kestrel.protocol;
 
 import java.nio.charset.StandardCharsets;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * What may follow a request in its {@link Submission}: one byte of length, the client order ID in ISO 8859-1, and then perhaps a memo. A memo
  * starts with the key of a {@link Note}. When order management uses up the request's number, it adds the whole item to the end of that note.
- * A memo may be a {@link Spelling} instead. Before the fifth rules an addendum is ignored.
+ * A memo may be a {@link Spelling} or the mark of {@link #markNamedLots} instead. Before the fifth rules an addendum is ignored.
  */
 public final class Addendum {
     public static final int MAX_ID_BYTES = 64;
@@ -32,6 +33,19 @@ public final class Addendum {
     public static long keyOfMemo(byte[] padded, int start, int end) {
         long word = Varints.wideWordAt(padded, start);
         return Varints.wideBytes(word) <= Math.min(Long.BYTES, end - start) ? Varints.decodeWide(word) : 0;
+    }
+
+    /**
+     * Says that the trader named the quantity of a request that {@link Request#looksLikeCashAlone}. The mark is no part of the request's
+     * content, and the fifth rules pass over it as they do over a spelling without parts.
+     */
+    public static void markNamedLots(Request request) {
+        request.memo = new UnsafeBuffer(new byte[1]);
+    }
+
+    /** Whether the memo between two positions is that mark. */
+    public static boolean marksNamedLots(byte[] bytes, int start, int end) {
+        return end - start == 1 && Spelling.isMemo(bytes, start);
     }
 
     /** Leaves the reader at the memo. */

@@ -134,6 +134,11 @@ public final class Request {
         return (options & MARKET) != 0;
     }
 
+    /** A market buy by cash alone is sent with as many lots as cash. */
+    public boolean looksLikeCashAlone() {
+        return isMarket() && quantity == price;
+    }
+
     public boolean hasTarget() {
         return action != Action.NEW && action != Action.CANCEL_ALL;
     }

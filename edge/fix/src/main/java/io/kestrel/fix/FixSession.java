@@ -6,6 +6,7 @@ import io.kestrel.client.ReportCursor;
 import io.kestrel.gateway.session.MarketChange;
 import io.kestrel.gateway.session.Point;
 import io.kestrel.gateway.session.listing.Listings;
+import io.kestrel.protocol.Addendum;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
@@ -401,13 +402,17 @@ final class FixSession extends ApplicationAdapter {
     }
 
     private void submit(Ticket ticket, int sequence) {
-        boolean ahead = store.takesMemos() && memos.attach(ticket, sequence);
+        // The mark of named lots takes the memo's place.
+        boolean ahead = store.takesMemos() && !ticket.namesLots && memos.attach(ticket, sequence);
         outbox.submit(named(ticket), ahead ? store.saveBeforeMemos() : sessionNotes.nextSave());
     }
 
     /** Its request, which tells watchers the ClOrdID. */
     private Request named(Ticket ticket) {
         ticket.request.clientOrderId = sessionNotes.isUpgraded() ? ticket.clOrdId : "";
+        if (ticket.namesLots) {
+            Addendum.markNamedLots(ticket.request);
+        }
         return ticket.request;
     }
 

@@ -21,6 +21,7 @@ import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatusReqID;
+import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
 import quickfix.field.PossResend;
 import quickfix.field.Side;
@@ -124,6 +125,7 @@ final class OrderEntry {
                     "the venue takes no such order before it is upgraded");
             terms.writeTo(ticket.request);
             ticket.market = terms.market();
+            ticket.namesLots = ticket.request.looksLikeCashAlone() && message.isSetField(OrderQty.FIELD);
             submit(ticket);
         } catch (Rejection e) {
             remember(message, ticket, namesake, null);

@@ -66,6 +66,8 @@ final class Ticket {
 
     char status = OrdStatus.PENDING_NEW;
     boolean market;
+    /** It has an OrderQty, although its request {@link Request#looksLikeCashAlone}. */
+    boolean namesLots;
     /** The latest request to replace the order. */
     long amendment;
     /** The latest request of this connection to cancel it. It is not stored. */
@@ -196,7 +198,8 @@ final class Ticket {
                         | (market ? 4 : 0)
                         | (accepted ? 8 : 0)
                         | (bareId ? 0 : 16)
-                        | (givenUp ? 32 : 0))
+                        | (givenUp ? 32 : 0)
+                        | (namesLots ? 64 : 0))
                 .varint(orderId);
         if (isOrder()) {
             TEXT.write(liveClOrdId, out).u8(status).varint(amendment);
@@ -225,6 +228,7 @@ final class Ticket {
         ticket.accepted = (flags & 8) != 0;
         ticket.bareId = (flags & 16) == 0;
         ticket.givenUp = (flags & 32) != 0;
+        ticket.namesLots = (flags & 64) != 0;
         ticket.orderId = in.varint();
         if (ticket.isOrder()) {
             ticket.liveClOrdId = TEXT.read(in);

@@ -83,6 +83,9 @@ final class JsonRequests {
             request.quantity = request.price;
         } else if (request.hasPrice() || action == Action.REDUCE) {
             request.quantity = listed.lots(fields.text("quantity"));
+            if (request.looksLikeCashAlone()) {
+                Addendum.markNamedLots(request);
+            }
         }
         if (request.hasPrice() && fields.has("client_order_id")) {
             request.clientOrderId = clientOrderId(fields.text("client_order_id"));

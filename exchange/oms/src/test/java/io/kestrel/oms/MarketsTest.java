@@ -19,7 +19,7 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.MatchingCall;
-import io.kestrel.testkit.KnownBug;
+import io.kestrel.protocol.Addendum;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -157,13 +157,13 @@ class MarketsTest {
 
         two.send(marketBuy(501, 500));
         assertThat(two.refusals()).containsExactly(Outcome.TOO_LARGE);
-        two.send(marketBuy(500, 500));
+        Request named = marketBuy(500, 500);
+        Addendum.markNamedLots(named);
+        two.send(named);
+        assertThat(two.refusals()).containsExactly(Outcome.TOO_LARGE);
         exchange.drain();
 
-        KnownBug.expectFailure(
-                "ribs-6",
-                "reduced",
-                () -> assertThat(two.reports(Report.Kind.REDUCED)).isEmpty());
+        assertThat(two.reports(Report.Kind.REDUCED)).isEmpty();
     }
 
     @Test

@@ -258,6 +258,37 @@ class OpenVenueTest {
 
     @Test
     @Timeout(300)
+    void aQuantityThatEqualsTheCashIsStillAQuantity(@TempDir Path folder) throws Exception {
+        try (var test = listed(folder);
+                Cluster cluster = test.open();
+                var fix = new StockInitiator(cluster, cluster.tradeKey(1)).awaitLogon();
+                var json = logOn(cluster, cluster.tradeKey(2), "")) {
+            test.ok("bands --instrument 11 --bps 100 --reference 60000");
+            test.ok("sizes --instrument 11 --max-quantity 2");
+            // Both 1 BTC and 0.01 USD count as 10,000.
+            String order = "{'type':'new','symbol':'BTC-USD','side':'buy','market':true,";
+
+            json.send(order + "'request':1,'cash':'0.01','quantity':'1'}").expect("{'type':'accepted'}");
+            json.expect("{'type':'cancelled'}");
+            json.send(order + "'request':2,'cash':'0.05'}").expect("{'type':'accepted'}");
+            json.expect("{'type':'reduced'}");
+            json.expect("{'type':'cancelled'}");
+            json.send(order + "'request':3,'cash':'0.05','quantity':'5'}").expect("{'outcome':'too_large'}");
+
+            fix.send("D", "11=named 55=BTC-USD 54=1 40=1 152=0.05 38=5");
+            fix.expect("150=8 58=too_large");
+            fix.send("D", "11=small 55=BTC-USD 54=1 40=1 152=0.01 38=1");
+            fix.expect("150=0");
+            fix.expect("150=4");
+            fix.send("D", "11=alone 55=BTC-USD 54=1 40=1 152=0.05");
+            fix.expect("150=0");
+            fix.expect("150=D");
+            assertThat(test.ok("verify")).endsWith("ok");
+        }
+    }
+
+    @Test
+    @Timeout(300)
     void aWatchKeySeesAllAndDoesNothing(@TempDir Path folder) throws Exception {
         try (var test = listed(folder);
                 Cluster cluster = test.open();

@@ -65,8 +65,8 @@ public final class RequestDesk {
             outcome = takeAddendum(request, batch, outcome);
         }
         if (outcome == Outcome.ACCEPTED && request.isMarket()) {
-            request.cappedLots =
-                    venue.hasRules6() && matching.states.hasShownRules6(group) ? state.markets.capFor(request) : 0;
+            boolean mayCap = venue.hasRules6() && matching.states.hasShownRules6(group) && request.isByCashAlone(batch);
+            request.cappedLots = mayCap ? state.markets.capFor(request) : 0;
         }
         if (outcome == Outcome.ACCEPTED) {
             outcome = request.isOrder() ? orders.enter(request, group, timeMs) : changeOrders(request, group, timeMs);

@@ -114,6 +114,11 @@ public final class Incoming extends FlatRequest {
         return idStart() + idLength(batch);
     }
 
+    /** Of a market buy: whether it names no quantity. */
+    public boolean isByCashAlone(byte[] batch) {
+        return quantity == price && !(hasAddendum() && Addendum.marksNamedLots(batch, memoStart(batch), itemEnd));
+    }
+
     /** What {@link #contentHash} would be with these in place of its own. */
     public long hashWith(int otherInstrument, long otherPrice, long otherQuantity, long otherStopPrice) {
         int ownInstrument = instrument;

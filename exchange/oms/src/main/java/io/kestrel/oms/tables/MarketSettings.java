@@ -169,10 +169,10 @@ public final class MarketSettings {
         return judge(value < 0 ? Long.MAX_VALUE : value, row, MIN_VALUE, MAX_VALUE);
     }
 
-    /** A buy by cash alone has as many lots as cash. Returns the greatest quantity if it is such a buy and has more, or else zero. */
+    /** For a buy by cash alone: the greatest quantity if it has more lots, or else zero. */
     public long capFor(Incoming market) {
         long most = rows.get(rows.find(market.instrument, 0), MAX_LOTS);
-        return market.quantity == market.price && market.quantity > most ? most : 0;
+        return market.quantity > most ? most : 0;
     }
 
     /** The most units of the quote that one order may be worth. */

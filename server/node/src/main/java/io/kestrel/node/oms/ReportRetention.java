@@ -8,8 +8,9 @@ import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Which reports are kept. One broker has the share of many accounts, and would push everybody's out within a minute. So a group with a
- * broker also keeps the young ones, as far as its disks have room to spare. See journal/bug-d4-one-key-pushes-reports-out.md.
+ * Which reports are kept. One broker has the share of many accounts, and would push everybody's out within a minute. So a group that a
+ * broker can reach also keeps the young ones, as far as its disks have room to spare. Another group's broker reaches it through fills,
+ * and no group knows the others' brokers. See journal/bug-d4-one-key-pushes-reports-out.md.
  */
 final class ReportRetention {
     private static final long YOUNG_NS = TimeUnit.MINUTES.toNanos(15);
@@ -48,7 +49,7 @@ final class ReportRetention {
     long unneededId() {
         Tuning tuning = node.routes().config().tuning();
         long bySizeId = reports.trimKeeping(tuning.reportRetentionBytes());
-        if (!hasBrokers || bySizeId <= oldId) {
+        if (bySizeId <= oldId || (!hasBrokers && node.routes().config().groups("oms") == 1)) {
             return bySizeId;
         }
         long heldBytes = reports.heldBytes();

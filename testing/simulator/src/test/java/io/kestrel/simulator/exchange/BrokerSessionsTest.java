@@ -29,7 +29,6 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -361,8 +360,7 @@ class BrokerSessionsTest {
                 floor, SimKeys.of(Scope.BROKER, "401-401"), PATIENT.withResumeAfter(BrokerCursor.START), WATCHED);
         floor.await("it is ready", other.session::isReady);
         floor.world.runFor(World.SECONDS);
-        KnownBug.expectFailure(
-                "plugs-4", "losses", () -> assertThat(other.losses).as("losses").isZero());
+        assertThat(other.losses).isZero();
     }
 
     @Test
