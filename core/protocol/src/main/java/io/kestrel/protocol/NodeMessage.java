@@ -231,11 +231,13 @@ public sealed interface NodeMessage {
      * The oldest unconfirmed batches, of this size in all, have been applied.
      *
      * @param timeMs the log's time of the last of them; zero under rules that know no deadlines
+     * @param index of the entry with that time
+     * @param steps those that led to that time
      */
     @Tag(49)
-    record Submitted(int bytes, @Since(5) long timeMs) implements NodeMessage {
-        public Submitted(int bytes) {
-            this(bytes, 0);
+    record Submitted(int bytes, @Since(5) long timeMs, @Since(6) long index, @Since(6) List<StepBack.Seen> steps) implements NodeMessage {
+        public Submitted(int bytes, long timeMs) {
+            this(bytes, timeMs, 0, List.of());
         }
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.protocol;
 
 import io.kestrel.platform.MalformedException;
+import java.util.List;
 import org.agrona.DirectBuffer;
 
 /** Moves the deadlines of waiting {@link Submission}s along with a step back of the log's time, so that it lengthens none. */
@@ -8,7 +9,19 @@ public final class StepBack {
     /** Healthy estimates of that time differ by less. */
     public static final long LEAST_MS = 50;
 
+    /** Since the entries before this one, the log's time has fallen behind a member's steady clock by so much. */
+    public record Seen(long beforeIndex, long stepMs) {}
+
     private StepBack() {}
+
+    /** How far the time has stepped back since an entry. The list is in the log's order. */
+    public static long since(long index, List<Seen> steps) {
+        return steps.stream()
+                .filter(step -> index < step.beforeIndex)
+                .mapToLong(Seen::stepMs)
+                .findFirst()
+                .orElse(0);
+    }
 
     /** Changes the items between two positions in place. Each keeps its length, by which it is confirmed. */
     public static void moveDeadlines(Writer items, int start, int end, long stepMs) {

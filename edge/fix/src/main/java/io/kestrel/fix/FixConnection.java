@@ -250,8 +250,9 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         long deadlineMs = asked.isEmpty() ? Request.DEFAULT_DEADLINE_MS : Long.parseLong(asked);
         if (deadlineMs != 0) {
             loaded.setDeadlines(sinceNs -> session().deadlineAfter(sinceNs, deadlineMs));
-            loaded.outbox.followStepsBack(() -> session().steppedBackMs());
         }
+        loaded.carryDeadlinesBy(session()::carryOver);
+        loaded.outbox.followStepsBack(session()::steppedBackMs);
         loaded.takeTermsWhile(session()::takesTerms);
         loaded.retellStatesBy(notices::tellAll);
         conversation = loaded;

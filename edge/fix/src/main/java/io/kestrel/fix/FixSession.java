@@ -6,6 +6,7 @@ import io.kestrel.client.ReportCursor;
 import io.kestrel.gateway.session.MarketChange;
 import io.kestrel.gateway.session.Point;
 import io.kestrel.gateway.session.listing.Listings;
+import io.kestrel.gateway.session.submit.Deadline;
 import io.kestrel.protocol.Addendum;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.OmsReply;
@@ -21,7 +22,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
@@ -78,7 +80,8 @@ final class FixSession extends ApplicationAdapter {
     private final Set<Long> pending = new HashSet<>();
 
     private @Nullable Engine engine;
-    private LongUnaryOperator deadlineSince = sinceNs -> 0;
+    private LongFunction<Deadline> deadlineSince = sinceNs -> Deadline.NONE;
+    private ToLongFunction<Deadline> carryOver = Deadline::timeMs;
     private Runnable tellStates = () -> {};
     /** The indexes of the first and last market notices that the trader's view of the states depends on. */
     private long firstNoticeIndex = Long.MAX_VALUE;
@@ -127,9 +130,14 @@ final class FixSession extends ApplicationAdapter {
         probedNs = restored && !arrival.resets() ? nowNs - PROBE_NS : nowNs;
     }
 
-    /** From when a message's time began to run, the function gives its deadline in the log's time, or zero for none. */
-    void setDeadlines(LongUnaryOperator bySinceNs) {
+    /** From when a message's time began to run, the function gives its deadline. */
+    void setDeadlines(LongFunction<Deadline> bySinceNs) {
         deadlineSince = bySinceNs;
+    }
+
+    /** See {@link io.kestrel.gateway.session.Session#carryOver}. */
+    void carryDeadlinesBy(ToLongFunction<Deadline> toPresentTime) {
+        carryOver = toPresentTime;
     }
 
     /** The newer kinds of order are taken once order management knows them. */
@@ -159,13 +167,9 @@ final class FixSession extends ApplicationAdapter {
         long before = entry.lastRequest();
         store.answer(() -> engine().receive(message, arrivedNs));
         while (!carriedOver.isEmpty() && engine().isLoggedOn()) {
-            Request request = named(carriedOver.remove());
-            long freshMs = deadlineSince.applyAsLong(arrivedNs);
-            if (freshMs != 0 && request.deadlineMs > freshMs) {
-                // The log's time may have stepped back since it was stored, so its age is not known.
-                request.deadlineMs = 1;
-            }
-            outbox.submit(request, sessionNotes.nextSave());
+            Ticket ticket = carriedOver.remove();
+            ticket.request.deadlineMs = carryOver.applyAsLong(ticket.deadline);
+            outbox.submit(named(ticket), sessionNotes.nextSave());
         }
         if (entry.lastRequest() == before && credit == 0) {
             return false;
@@ -420,7 +424,7 @@ final class FixSession extends ApplicationAdapter {
         if (dropCopy != null) {
             throw new UnsupportedMessageType();
         }
-        entry.setDeadline(deadlineSince.applyAsLong(engine().sinceNs(message)));
+        entry.setDeadline(deadlineSince.apply(engine().sinceNs(message)));
         entry.onMessage(message);
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.fix;
 
 import io.kestrel.gateway.session.listing.Listed;
+import io.kestrel.gateway.session.submit.Deadline;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Addendum;
 import io.kestrel.protocol.Request;
@@ -48,7 +49,7 @@ final class OrderEntry {
     private final ObjIntConsumer<Ticket> requests;
     private final Consumer<Reply> answers;
     private long lastRequest;
-    private long deadlineMs;
+    private Deadline deadline = Deadline.NONE;
     /** That of the present message. */
     private int sequence;
 
@@ -73,9 +74,9 @@ final class OrderEntry {
         return lastRequest;
     }
 
-    /** For the next message's request, in the log's time. */
-    void setDeadline(long timeMs) {
-        deadlineMs = timeMs;
+    /** For the next message's request. */
+    void setDeadline(Deadline next) {
+        deadline = next;
     }
 
     void takeTermsWhile(BooleanSupplier upgraded) {
@@ -365,8 +366,9 @@ final class OrderEntry {
         Request request = new Request();
         request.account = replies.account();
         request.action = action;
-        request.deadlineMs = deadlineMs;
+        request.deadlineMs = deadline.timeMs();
         Ticket ticket = new Ticket(request, message.getString(ClOrdID.FIELD));
+        ticket.deadline = deadline;
         ticket.generation = replies.generation();
         ticket.account = message.getOptionalString(Account.FIELD).orElse("");
         return ticket;

@@ -1,6 +1,7 @@
 package io.kestrel.fix;
 
 import io.kestrel.gateway.session.listing.Listed;
+import io.kestrel.gateway.session.submit.Deadline;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.OmsReply;
@@ -50,6 +51,9 @@ final class Ticket {
 
     /** In 0.1.0 a mass cancel took a request for each instrument, and was reported when the last was accepted. */
     boolean moreParts;
+
+    /** As it was given. The request's own moves with the log's time. */
+    Deadline deadline = Deadline.NONE;
 
     boolean accepted;
     /** An accepted cancel's or replace's place in its matching group's input, or zero. */
@@ -190,7 +194,7 @@ final class Ticket {
         request.deadlineMs = 0;
         request.write(out);
         request.deadlineMs = deadlineMs;
-        boolean mayBeEntered = deadlineMs != 0 && !accepted && !done;
+        boolean mayBeEntered = deadline.timeMs() != 0 && !accepted && !done;
         TEXT.write(clOrdId, out);
         TEXT.write(origClOrdId, out);
         out.u8((moreParts ? 1 : 0)
@@ -212,7 +216,8 @@ final class Ticket {
             TEXT.write(targetClOrdId, out);
         }
         if (mayBeEntered) {
-            out.varint(deadlineMs);
+            out.varint(deadline.timeMs()).varint(deadline.timeMs() - deadline.sinceMs());
+            out.varint(deadline.index());
         }
         return Pages.toArray(out.view());
     }
@@ -247,7 +252,10 @@ final class Ticket {
             ticket.generation = in.count();
             ticket.sequence = in.addedVarint();
             ticket.targetClOrdId = in.remaining() > 0 ? TEXT.read(in) : "";
-            ticket.request.deadlineMs = in.addedVarint();
+            long timeMs = in.addedVarint();
+            // 0.5.0's end here.
+            long sinceMs = in.remaining() > 0 ? timeMs - in.varint() : 0;
+            ticket.deadline = new Deadline(timeMs, sinceMs, in.addedVarint());
         }
         return ticket;
     }

@@ -13,7 +13,7 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Restores;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.TradingState;
-import io.kestrel.testkit.KnownBug;
+import io.kestrel.gateway.session.submit.Deadline;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -262,7 +262,7 @@ class FixSessionTest {
     @Test
     void aStepBackWhileARequestWaitsForItsSaveLengthensNoDeadline() throws Exception {
         long[] steppedBackMs = {7_000};
-        firm.logOn(RESET).conversation().setDeadlines(sinceNs -> 1_000_000);
+        firm.logOn(RESET).conversation().setDeadlines(sinceNs -> new Deadline(1_000_000, 0, 0));
         firm.conversation().outbox.followStepsBack(() -> steppedBackMs[0]);
         firm.buy("11=a");
         steppedBackMs[0] += 60_000;
@@ -272,41 +272,19 @@ class FixSessionTest {
     }
 
     @Test
-    void aStoredRequestIsLateAfterAStepBack() throws Exception {
-        assertThat(timeLeftAtTheNextLogon(10_000, 60_000)).isNegative();
-    }
-
-    @Test
-    void alsoIfTheFirmWasAwayForAboutAsLong() throws Exception {
-        long leftMs = timeLeftAtTheNextLogon(61_000, 60_000);
-
-        KnownBug.expectFailure(
-                "heart-3", "time left", () -> assertThat(leftMs).as("time left").isNegative());
-    }
-
-    @Test
-    void aShorterDeadlineAtTheNextLogonIsNoStepBack() throws Exception {
-        firm.logOn(RESET).conversation().setDeadlines(sinceNs -> 1_600_000);
+    void aStoredDeadlineIsCarriedOverWholeWhateverTheNextLogonAsksFor() throws Exception {
+        Deadline given = new Deadline(1_600_000, 1_000_000, 77);
+        firm.logOn(RESET).conversation().setDeadlines(sinceNs -> given);
         firm.buy("11=a").read("");
-        firm.replay = opened -> opened.setDeadlines(sinceNs -> 1_007_000);
-        firm.logOn("").read("");
+        firm.replay = opened -> {
+            opened.setDeadlines(sinceNs -> new Deadline(1_007_000, 1_002_000, 78));
+            opened.carryDeadlinesBy(stored -> stored.equals(given) ? 1_540_000 : 1);
+        };
 
-        KnownBug.expectFailure(
-                "plugs-6",
-                "its deadline",
-                () -> assertThat(firm.submitted.get(0).deadlineMs)
-                        .as("its deadline")
-                        .isEqualTo(1_600_000));
-    }
-
-    /** Of a request with 5 s to live, which was stored and never applied. */
-    private long timeLeftAtTheNextLogon(long awayMs, long stepBackMs) throws Exception {
-        firm.logOn(RESET).conversation().setDeadlines(sinceNs -> 1_005_000);
-        firm.buy("11=a").read("");
-        long nowMs = 1_000_000 + awayMs - stepBackMs;
-        firm.replay = opened -> opened.setDeadlines(sinceNs -> nowMs + 5_000);
-        firm.logOn("").read("");
-        return firm.submitted.get(0).deadlineMs - nowMs;
+        for (int logon = 0; logon < 2; logon++) {
+            firm.logOn("").read("");
+            assertThat(firm.submitted).map(request -> request.deadlineMs).containsExactly(1_540_000L);
+        }
     }
 
     @Test
@@ -334,8 +312,8 @@ class FixSessionTest {
         assertThat(firm.submitted.get(0).deadlineMs).isBetween(920_000L, 930_000L);
     }
 
-    private static long millionLessAge(long sinceNs) {
-        return 1_000_000 - (System.nanoTime() - sinceNs) / 1_000_000;
+    private static Deadline millionLessAge(long sinceNs) {
+        return new Deadline(1_000_000 - (System.nanoTime() - sinceNs) / 1_000_000, 0, 0);
     }
 
     @ParameterizedTest

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.ReportCursor;
 import io.kestrel.client.TraderSession;
 import io.kestrel.gateway.session.listing.Listings;
+import io.kestrel.gateway.session.submit.Deadline;
 import io.kestrel.gateway.session.reports.ReportReader;
 import io.kestrel.gateway.session.submit.AccountShare;
 import io.kestrel.gateway.session.submit.Submitter;
@@ -164,11 +165,16 @@ public final class Session extends BaseSession {
         return requireNonNull(group).listings;
     }
 
-    /** The log's time this long after a moment of the loop's clock. Zero while order management takes no deadlines. */
-    public long deadlineAfter(long sinceNs, long millis) {
+    /** The log's time this long after a moment of the loop's clock. None while order management takes no deadlines. */
+    public Deadline deadlineAfter(long sinceNs, long millis) {
         return takesDeadlines()
-                ? Math.max(1, requireNonNull(group).submitter.clock.timeAt(sinceNs) + millis)
-                : 0;
+                ? requireNonNull(group).submitter.clock.deadlineAfter(sinceNs, millis)
+                : Deadline.NONE;
+    }
+
+    /** For a request that an earlier session has stored: its deadline by the log's present time. */
+    public long carryOver(Deadline stored) {
+        return requireNonNull(group).submitter.clock.carryOver(stored, sessions.platform.nanoTime());
     }
 
     /** A deadline that the port has held must be moved back by as much as this has grown meanwhile. */

@@ -44,6 +44,7 @@ final class Batches {
     private final Proposer proposer;
     private final InputControl input;
     private final Confirmations confirmations;
+    private final StepsBack steps;
     /** Gateways with batches that wait for room, which take turns. */
     private final Deque<CallerSession> waiting = new ArrayDeque<>();
 
@@ -52,12 +53,13 @@ final class Batches {
     private long proposedNs;
     private int unappliedBytes;
 
-    Batches(Platform platform, Leadership replica, Proposer proposer, InputControl input, Confirmations confirmations) {
+    Batches(Platform platform, Leadership replica, Proposer proposer, InputControl input, Confirmations confirmations, StepsBack steps) {
         this.platform = platform;
         this.replica = replica;
         this.proposer = proposer;
         this.input = input;
         this.confirmations = confirmations;
+        this.steps = steps;
     }
 
     void onSubmit(CallerSession gateway, NodeMessage.Submit submit) {
@@ -164,10 +166,14 @@ final class Batches {
     }
 
     private void onApplied(List<Part> proposed, Applied applied) {
+        long timeMs = input.takesDeadlines() ? applied.timeMs() : 0;
+        // Read first, or a pause between the two readings would pass for a step.
+        long nowNs = platform.nanoTime();
+        List<StepBack.Seen> seen = steps.seen(proposer.leastTimeMs(), nowNs);
         for (Part part : proposed) {
             unappliedBytes -= part.bytes;
             part.gateway.onAnswered(part.bytes);
-            confirmations.onSubmitted(part.gateway, part.bytes, input.takesDeadlines() ? applied.timeMs() : 0);
+            confirmations.onSubmitted(part.gateway, part.bytes, timeMs, applied.index(), seen);
         }
         for (Applied.End end : applied.ends()) {
             if (end.stream().startsWith("orders-")) {

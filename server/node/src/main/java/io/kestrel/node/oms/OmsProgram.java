@@ -52,6 +52,7 @@ public final class OmsProgram implements Program {
     private final LedgerVotes<Recorded.Point> releases = new LedgerVotes<>();
 
     /** By matching group. Every turn walks it by index, since an iterator would be garbage. */
+    private final StepsBack steps = new StepsBack();
     private final List<ResultIntake> intakes = new ArrayList<>();
 
     private long recordedId;
@@ -63,7 +64,7 @@ public final class OmsProgram implements Program {
         number = Streams.source(node.group());
         Platform platform = node.platform();
         input = new InputControl(platform, node.group(), node.replica(), node.proposer(), node.pressures());
-        batches = new Batches(platform, node.replica(), node.proposer(), input, node.confirmations());
+        batches = new Batches(platform, node.replica(), node.proposer(), input, node.confirmations(), steps);
         memory = new MemorySurvey(
                 platform,
                 node.group(),
@@ -146,6 +147,7 @@ public final class OmsProgram implements Program {
         }
         clockReturns.poll(machine(), nowNs, leading);
         deadlines.poll(machine(), nowNs, leading);
+        steps.onApplied(node.adapter().appliedIndex(), node.proposer().appliedTimeMs(), node.platform().nanoTime());
         if (leading) {
             input.poll(machine(), nowNs);
         }

@@ -1,7 +1,9 @@
 package io.kestrel.node.port;
 
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.StepBack;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -18,16 +20,20 @@ public final class Confirmations {
         final Map<String, NodeMessage.Tail> tails = new LinkedHashMap<>();
         int submittedBytes;
         long timeMs;
+        long index;
+        List<StepBack.Seen> steps = List.of();
     }
 
     public Confirmations(long nowNs) {
         nextNs = nowNs;
     }
 
-    public void onSubmitted(CallerSession session, int bytes, long timeMs) {
+    public void onSubmitted(CallerSession session, int bytes, long timeMs, long index, List<StepBack.Seen> steps) {
         Owed due = owedTo(session);
         due.submittedBytes += bytes;
         due.timeMs = timeMs;
+        due.index = index;
+        due.steps = steps;
     }
 
     public void onAppended(CallerSession session, NodeMessage.Tail tail) {
@@ -52,7 +58,7 @@ public final class Confirmations {
 
     private static void send(CallerSession session, Owed owed) {
         if (owed.submittedBytes > 0) {
-            session.send(new NodeMessage.Submitted(owed.submittedBytes, owed.timeMs));
+            session.send(new NodeMessage.Submitted(owed.submittedBytes, owed.timeMs, owed.index, owed.steps));
         }
         owed.tails.values().forEach(session::send);
     }

@@ -10,6 +10,7 @@ import io.kestrel.client.ReportCursor;
 import io.kestrel.gateway.session.Point;
 import io.kestrel.gateway.session.Session;
 import io.kestrel.gateway.session.TraderPort;
+import io.kestrel.gateway.session.submit.Deadline;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Capacity;
@@ -21,6 +22,7 @@ import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
+import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TraderPortTest {
     private final TradingFloor floor = new TradingFloor(1, 64 << 10);
     private final Port port = new Port();
+    private int attempt = 1;
 
     @Test
     void aWatcherOfAnAccountThatHasNoRoomIsSentAwayUntilThereIsSome() {
@@ -184,6 +187,48 @@ class TraderPortTest {
                 .hasSize(reports == 0 ? 1 : 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0, 6", "0, 6, 6", "0, 6, 7", "6, 0, 2", "60, 6, 7"})
+    void aStoredDeadlineRunsOnThroughStepsBackAndNewProcesses(int backBefore, int backAfter, int awaySeconds) {
+        Group group = floor.exchange.group("oms-1");
+        Session first = logOn();
+        group.hosts().forEach(host -> host.jumpWallClock(-1_000L * backBefore));
+        floor.world.runFor(2 * World.SECONDS);
+        Deadline stored = first.deadlineAfter(floor.gatewayNs(), 600_000);
+        long storedNs = floor.world.nowNs();
+
+        floor.gatewayHost.crash();
+        group.hosts().forEach(host -> host.jumpWallClock(-1_000L * backAfter));
+        floor.exchange.awaitLeader(group).host().crash();
+        floor.world.runFor(awaySeconds * World.SECONDS);
+
+        assertThat(timeLeftAtANewGateway(stored) + (floor.world.nowNs() - storedNs) / World.MILLIS)
+                .isBetween(599_900L, 600_050L);
+    }
+
+    @Test
+    void oneFromTheFutureIsLateEvenIfNoMemberHasSeenTheStep() {
+        Deadline stored = logOn().deadlineAfter(floor.gatewayNs(), 5_000);
+        List<SimHost> members = floor.exchange.group("oms-1").hosts();
+
+        floor.gatewayHost.crash();
+        members.forEach(SimHost::crash);
+        members.forEach(host -> host.jumpWallClock(-60_000));
+        floor.world.runFor(6 * World.SECONDS);
+        members.forEach(SimHost::start);
+
+        assertThat(timeLeftAtANewGateway(stored)).isNegative();
+    }
+
+    private long timeLeftAtANewGateway(Deadline stored) {
+        floor.gatewayHost.start();
+        floor.world.runFor(World.SECONDS);
+        port.messages.clear();
+        attempt++;
+        Session next = logOn();
+        return next.carryOver(stored) - next.deadlineAfter(floor.gatewayNs(), 0).timeMs();
+    }
+
     @Test
     void aPortThatOnlyHoldsReportsBackIsNoSlowReader() {
         port.queuedBytes = Integer.MAX_VALUE;
@@ -272,7 +317,7 @@ class TraderPortTest {
 
     private Session logOn(Scope scope) {
         var logon = new TraderMessage.Logon(
-                TraderMessage.VERSION, TraderMessage.Logon.token(9, 1), true, false, 0, 0, false, 5_000);
+                TraderMessage.VERSION, TraderMessage.Logon.token(9, attempt), true, false, 0, 0, false, 5_000);
         Session session = floor.sessions()
                 .logOn(
                         new Identity(scope, "" + FIRST_ACCOUNT, 1),

@@ -1,6 +1,8 @@
 package io.kestrel.gateway.session.submit;
 
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.StepBack;
+import java.util.List;
 
 /**
  * The time of one group's log, by which it judges deadlines, as an offset from this process's monotonic clock. The gateway's own
@@ -25,6 +27,12 @@ public final class LogClock {
     private long waitingOffsetMs;
 
     private long steppedBackMs;
+
+    // From the latest confirmation.
+    private long mostOffsetMs;
+    private long index;
+    private List<StepBack.Seen> steps = List.of();
+
     private boolean doubtful;
     private int brokers;
 
@@ -33,17 +41,20 @@ public final class LogClock {
     }
 
     /** Returns how far the waiting deadlines must be moved back. */
-    long onConfirmed(long entryMs, long sentNs, long nowNs) {
+    long onConfirmed(NodeMessage.Submitted confirmation, long sentNs, long nowNs) {
+        long entryMs = confirmation.timeMs();
         if (entryMs == 0) {
             return 0;
         }
         long leastMs = entryMs - millisOf(nowNs) - 1;
-        long mostMs = entryMs - millisOf(Math.max(sentNs, reignStartNs)) + 1;
-        if (toldReign < 0 || offsetMs < leastMs || offsetMs > mostMs) {
+        mostOffsetMs = entryMs - millisOf(Math.max(sentNs, reignStartNs)) + 1;
+        index = confirmation.index();
+        steps = confirmation.steps();
+        if (toldReign < 0 || offsetMs < leastMs || offsetMs > mostOffsetMs) {
             offsetMs = leastMs;
             doubtful = true;
         }
-        doubtful &= mostMs - offsetMs > PROMPT_MS;
+        doubtful &= mostOffsetMs - offsetMs > PROMPT_MS;
         waitingOffsetMs = toldReign < 0 ? offsetMs : Math.max(waitingOffsetMs, offsetMs);
         toldReign = reign;
         long stepMs = waitingOffsetMs - offsetMs;
@@ -93,6 +104,20 @@ public final class LogClock {
     /** The same for the leader of an earlier {@link #reign}, or any after it. */
     public boolean wasToldSince(long earlierReign) {
         return toldReign >= earlierReign;
+    }
+
+    public Deadline deadlineAfter(long sinceNs, long millis) {
+        return new Deadline(Math.max(1, timeAt(sinceNs) + millis), Math.max(0, timeAt(sinceNs)), index);
+    }
+
+    /** Returns a stored deadline by the present time, or zero for none. */
+    public long carryOver(Deadline stored, long nowNs) {
+        if (stored.timeMs() == 0 || toldReign < 0) {
+            return stored.timeMs();
+        }
+        // That shows a step even if the leader has restarted since, and so has seen only a part of it.
+        boolean isFromTheFuture = stored.sinceMs() - (millisOf(nowNs) + mostOffsetMs) >= 2 * StepBack.LEAST_MS;
+        return isFromTheFuture ? 1 : Math.max(1, stored.timeMs() - StepBack.since(stored.index(), steps));
     }
 
     public long timeAt(long nanoTime) {

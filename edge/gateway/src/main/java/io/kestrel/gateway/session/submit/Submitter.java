@@ -198,7 +198,7 @@ public final class Submitter implements GroupLink.Listener {
             unconfirmed.confirm(submitted.bytes(), platform.nanoTime());
             if (unconfirmed.hasTimedAny()) {
                 moveDeadlinesBack(
-                        clock.onConfirmed(submitted.timeMs(), unconfirmed.confirmedSentNs(), platform.nanoTime()));
+                        clock.onConfirmed(submitted, unconfirmed.confirmedSentNs(), platform.nanoTime()));
             }
         }
     }
