@@ -93,6 +93,10 @@ public final class MatchingMachine implements Machine {
     // Of the block or pull that is being applied. A block has no pullSequence.
     private int omsGroup;
     private long entryTimeMs;
+
+    /** Of the present command. */
+    private boolean hasRunASlice;
+
     private long sendersTimeMs;
     private long pullSequence;
 
@@ -171,7 +175,11 @@ public final class MatchingMachine implements Machine {
 
     @Override
     public void resume() {
-        queues.effort.allow(sliceOrders);
+        if (hasRunASlice) {
+            queues.effort.renew(sliceOrders);
+        } else {
+            queues.effort.allow(sliceOrders);
+        }
         if (expirySequence != 0) {
             resumeExpiry();
         } else if (pullSequence == 0) {
@@ -180,6 +188,7 @@ public final class MatchingMachine implements Machine {
         while (pullSequence != 0 && resumePull()) {
             beginPull(entryTimeMs);
         }
+        hasRunASlice = isPaused();
     }
 
     private void resumeBlock() {

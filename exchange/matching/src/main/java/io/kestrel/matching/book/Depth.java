@@ -96,13 +96,13 @@ public final class Depth {
             return sum;
         }
         if (!effort.isSpent() && !totals.reach(Math.abs(node))) {
-            effort.allow(0);
+            effort.pauseForCache();
         }
         if (effort.isSpent()) {
             return enough;
         }
         if (node < 0) {
-            effort.spend(Leaves.SLOTS);
+            effort.spendOnCache(Leaves.SLOTS);
             sum = sumOrders(-node, leaves.count(-node));
             leaves.setSummed(-node, true);
             totals.set(-node, sum);

@@ -52,7 +52,7 @@ public final class OwnQueues {
             if (queues.effort.isSpent()) {
                 return false;
             }
-            queues.effort.spend(rising ? EFFORT : 1);
+            queues.effort.spendOnCache(rising ? EFFORT : 1);
             if (rising) {
                 add(next);
                 next = orders.newer(next);

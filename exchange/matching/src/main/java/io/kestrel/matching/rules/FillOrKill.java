@@ -1,6 +1,5 @@
 package io.kestrel.matching.rules;
 
-import io.kestrel.matching.book.BookTuning;
 import io.kestrel.matching.book.Books;
 import io.kestrel.matching.book.Item;
 import io.kestrel.matching.book.Leaves;
@@ -89,10 +88,6 @@ final class FillOrKill {
         }
         own = Orders.NONE;
         blockers.set(hint, blocker);
-        if (blocker == Orders.NONE && quantity > BookTuning.STANDARD.sliceOrders()) {
-            // The effort so far depends on cached sums. From a pause here, all replicas cut the sweep alike.
-            queues.effort.allow(0);
-        }
         return blocker == Orders.NONE ? Verdict.FILL : Verdict.KILL;
     }
 

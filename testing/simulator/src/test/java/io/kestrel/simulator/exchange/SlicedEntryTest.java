@@ -12,7 +12,6 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -63,13 +62,10 @@ public class SlicedEntryTest {
         TradingFloor floor = new TradingFloor();
         Seat seller = sellerBesideCachedSums(floor);
 
-        KnownBug.expectFailure(
-                "spine-5",
-                "results-1",
-                () -> assertPublishesEarly(floor, seller, seat -> {
-                    sell(seat, ORDERS + 1, TimeInForce.FOK);
-                    sell(seat, ORDERS, TimeInForce.IOC);
-                }));
+        assertPublishesEarly(floor, seller, seat -> {
+            sell(seat, ORDERS + 1, TimeInForce.FOK);
+            sell(seat, ORDERS, TimeInForce.IOC);
+        });
     }
 
     private static void sell(Seat seat, int orders, TimeInForce tif) {
