@@ -1,6 +1,6 @@
 # heart-3: a deadline grew by a step of the clocks
 
-**Fixed, but for a stored FIX request.** Found on real processes by a model that tested the core.
+**Fixed, but for a link that has just opened.** Found on real processes by a model that tested the core.
 
 **How it showed.** All clocks were set back by 60 s. Ten seconds later a broker sent an order with 1 s to live, which traded after 6 s. After a step forward, it was refused as `expired` at once.
 
@@ -24,9 +24,16 @@
 **Cost.** Two small entries a second for each loop with an idle broker. Up to 16 bytes for each batch and 10 for each block of orders, on the wire only, and a few readings of the clock.
 A deadline in Unix time is moved too if it is in flight, and the record of requests shows the moved one.
 
-**What is left.** A FIX request that was stored and never entered keeps its deadline in the log's time, and the next logon enters it. It is now late if that deadline is beyond a fresh order's.
-That misses a step which equals the firm's absence to within one deadline. Telling those apart needs a clock that never steps and that all gateways share. Rejecting every such request would withdraw the promise that it is entered.
-On a link that has just opened, no earlier message shows how long the first ones waited, so they count as prompt.
+**Third fix.** A FIX request that was stored and never entered kept its deadline for the next logon. The second fix took it for late if that was beyond a fresh order's, which caused
+[plugs-6](bug-plugs-6-shorter-deadline-expires-a-stored-request.md) and missed a step about as long as the firm's absence. We had thought that this needs a steady clock which all gateways share. The members have one.
+
+- Each member notes where the log's time fell behind its monotonic clock (`StepsBack`), and each confirmation lists those steps and names its entry.
+- A request is stored with that entry's index and the time at which it came. Any gateway moves its deadline by the steps since.
+- A leader that has restarted has seen only a part of a step. So a request that seems to come from the future is late. Any other can then be late by that part, as in [cluster-3](bug-cluster-3-4-5-clocks-in-outages.md).
+
+The firm's SendingTimes would have been a cheaper witness, but one wrong clock must refuse no order. It costs about 6 bytes in each confirmation and 7 in each stored request that is unanswered.
+
+**What is left.** On a link that has just opened, no earlier message shows how long the first ones waited, so they count as prompt.
 
 **Tests.** `BrokerSessionsTest.soDoesOneThatIsSentRightAfterAStepBack`, which was expected to fail. In the simulator's `DeadlinesTest`, `aStepBackThatTheGatewayHasMissedLengthensNoDeadline` let 998 late orders rest
-without the leader's part and 969 without the gateway's, and `norDoesOneOfMatchingThatOrderManagementHasMissed` fails without matching's. `FixSessionTest` has the FIX cases, of which `alsoIfTheFirmWasAwayForAboutAsLong` is expected to fail.
+without the leader's part and 969 without the gateway's, and `norDoesOneOfMatchingThatOrderManagementHasMissed` fails without matching's. The third fix has `StepsBackTest` and two tests in `TraderPortTest`, which replace two of `FixSessionTest` that had no members.

@@ -235,7 +235,11 @@ public sealed interface NodeMessage {
      * @param steps those that led to that time
      */
     @Tag(49)
-    record Submitted(int bytes, @Since(5) long timeMs, @Since(6) long index, @Since(6) List<StepBack.Seen> steps) implements NodeMessage {
+    record Submitted(
+            int bytes,
+            @Since(5) long timeMs,
+            @Since(6) long index,
+            @Since(6) List<StepBack.Seen> steps) implements NodeMessage {
         public Submitted(int bytes, long timeMs) {
             this(bytes, timeMs, 0, List.of());
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.gateway.session.MarketChange;
 import io.kestrel.gateway.session.Point;
+import io.kestrel.gateway.session.submit.Deadline;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Phase;
@@ -13,7 +14,6 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Restores;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.TradingState;
-import io.kestrel.gateway.session.submit.Deadline;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;

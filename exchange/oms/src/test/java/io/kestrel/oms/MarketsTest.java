@@ -3,6 +3,7 @@ package io.kestrel.oms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.kestrel.protocol.Addendum;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.FeeRates;
@@ -19,7 +20,6 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.MatchingCall;
-import io.kestrel.protocol.Addendum;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

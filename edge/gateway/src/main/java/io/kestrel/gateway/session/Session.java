@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.ReportCursor;
 import io.kestrel.client.TraderSession;
 import io.kestrel.gateway.session.listing.Listings;
-import io.kestrel.gateway.session.submit.Deadline;
 import io.kestrel.gateway.session.reports.ReportReader;
 import io.kestrel.gateway.session.submit.AccountShare;
+import io.kestrel.gateway.session.submit.Deadline;
 import io.kestrel.gateway.session.submit.Submitter;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
@@ -167,9 +167,7 @@ public final class Session extends BaseSession {
 
     /** The log's time this long after a moment of the loop's clock. None while order management takes no deadlines. */
     public Deadline deadlineAfter(long sinceNs, long millis) {
-        return takesDeadlines()
-                ? requireNonNull(group).submitter.clock.deadlineAfter(sinceNs, millis)
-                : Deadline.NONE;
+        return takesDeadlines() ? requireNonNull(group).submitter.clock.deadlineAfter(sinceNs, millis) : Deadline.NONE;
     }
 
     /** For a request that an earlier session has stored: its deadline by the log's present time. */

@@ -53,7 +53,13 @@ final class Batches {
     private long proposedNs;
     private int unappliedBytes;
 
-    Batches(Platform platform, Leadership replica, Proposer proposer, InputControl input, Confirmations confirmations, StepsBack steps) {
+    Batches(
+            Platform platform,
+            Leadership replica,
+            Proposer proposer,
+            InputControl input,
+            Confirmations confirmations,
+            StepsBack steps) {
         this.platform = platform;
         this.replica = replica;
         this.proposer = proposer;

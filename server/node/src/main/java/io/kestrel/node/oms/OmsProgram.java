@@ -53,6 +53,7 @@ public final class OmsProgram implements Program {
 
     /** By matching group. Every turn walks it by index, since an iterator would be garbage. */
     private final StepsBack steps = new StepsBack();
+
     private final List<ResultIntake> intakes = new ArrayList<>();
 
     private long recordedId;
@@ -147,7 +148,10 @@ public final class OmsProgram implements Program {
         }
         clockReturns.poll(machine(), nowNs, leading);
         deadlines.poll(machine(), nowNs, leading);
-        steps.onApplied(node.adapter().appliedIndex(), node.proposer().appliedTimeMs(), node.platform().nanoTime());
+        steps.onApplied(
+                node.adapter().appliedIndex(),
+                node.proposer().appliedTimeMs(),
+                node.platform().nanoTime());
         if (leading) {
             input.poll(machine(), nowNs);
         }

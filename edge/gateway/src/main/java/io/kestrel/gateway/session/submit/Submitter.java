@@ -197,8 +197,7 @@ public final class Submitter implements GroupLink.Listener {
         if (message instanceof NodeMessage.Submitted submitted) {
             unconfirmed.confirm(submitted.bytes(), platform.nanoTime());
             if (unconfirmed.hasTimedAny()) {
-                moveDeadlinesBack(
-                        clock.onConfirmed(submitted, unconfirmed.confirmedSentNs(), platform.nanoTime()));
+                moveDeadlinesBack(clock.onConfirmed(submitted, unconfirmed.confirmedSentNs(), platform.nanoTime()));
             }
         }
     }
