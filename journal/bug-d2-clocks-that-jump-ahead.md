@@ -40,7 +40,7 @@ A statement that depends on a `RETURN` waits for that. This also keeps a return 
 | Case | It looks just like | What would tell them apart |
 | --- | --- | --- |
 | Every host of the group has rebooted since before the jump | An outage as long as the jump, after which the clocks fall behind. A closing would then overrule right dates | A reader's clock. So a statement mends it |
-| Slow clocks are set, fall behind again, and the leader's host reboots before the next statement. The entries in between stay on the day before them | A jump ahead and back, and then an outage as long as the jump | Only an operator |
+| Slow clocks are set, fall behind again, and [most of the group's hosts](bug-shelf-2-absent-member-confirms-a-return.md) miss that or reboot before the next statement. The entries in between stay on the day before them | A jump ahead and back, and then an outage as long as the jump | Only an operator |
 | A reader whose clock is ahead with the group's closes days to come | Clocks that were slow, or hosts that were suspended, and are now right. The statement must then be given, and may never change | Only an operator |
 
 For the second, refusing closings after any jump until an operator confirms the time would stop statements after every true correction, and needs a new command.

@@ -20,4 +20,4 @@
 **Tests.** `GroupEndsTest`, `ApiOutageTest.callsForFills...`, `HeardLedgerTest`, and the end of `StatementOrderTest.assertPagedAsApplied`.
 The first version of the second passed without the fix, because most of its hundred callers had no account and so used other threads.
 Another model undid each fix, and saw its test fail. It added `ApiOutageTest.aMakersFills...` for doors-1 on real processes, and `MarketHistoryTest.aClockThat...` for doors-7's tickers, and saw both fail too.
-No test fails if a call takes its turn at the ledgers first, and doors-4 has no test on real processes.
+The second still passed if a call took its turn at the ledgers first, since one page waited for only a dozen callers. It now asks for three, a second apart, and was seen to fail that way too. doors-4 has no test on real processes.

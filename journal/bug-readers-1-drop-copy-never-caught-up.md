@@ -17,4 +17,7 @@ See `TraderPortTest.aDropCopyWhoseStatusesOutlast...`. Sending reports among the
 
 **Cost.** Up to 4 MiB for each such drop copy, out of the loop's room for slow readers.
 
+**Open.** That is over 30,000 reports. If the account has more meanwhile, and the stream has trimmed them too, the reader is told `Reports lost` again.
+No bounded memory serves every slow reader, and holding back the trim would let one fill the venue's disks. `TraderPortTest.aDropCopyGetsThemAllAlthough...` is expected to fail.
+
 **Not chosen.** Passing over every gap below the snapshot would leave an order open whose New was replayed and whose cancel was trimmed. Going on from the second snapshot would skip kept fills, which was fix-2.

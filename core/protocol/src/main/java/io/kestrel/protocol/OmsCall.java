@@ -68,6 +68,15 @@ public sealed interface OmsCall {
     @Tag(61)
     record AskTime(int matchingGroup) implements OmsCall {}
 
+    /**
+     * From a follower, while a return of the clocks awaits a reader. It never enters the log.
+     *
+     * @param leftTimesMs the present time by each setting that the follower has seen the clocks come back from
+     * @param returnedTimeMs that by the setting which they came back to, or zero unless it has seen the return of that closing
+     */
+    @Tag(62)
+    record TellReturns(String member, long closingMs, List<Long> leftTimesMs, long returnedTimeMs) implements OmsCall {}
+
     /** From a gateway, under the sixth rules: every group with any of this broker key's accounts has its claim. */
     @Tag(172)
     record CompleteClaim(int keyFirst, int keyLast, int keySerial) implements OmsCall {}

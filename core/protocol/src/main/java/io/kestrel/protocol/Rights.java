@@ -146,6 +146,7 @@ public final class Rights {
         }
         if (call instanceof OmsCall.SetPressure
                 || call instanceof OmsCall.AskTime
+                || call instanceof OmsCall.TellReturns
                 || call instanceof OmsCall.SetMemory
                 || call instanceof OmsCall.KeepConsumers) {
             return NODES;

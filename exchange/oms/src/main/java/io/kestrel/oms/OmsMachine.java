@@ -156,6 +156,10 @@ public final class OmsMachine implements Machine {
         return state.sent.lastAnswered(matchingGroup);
     }
 
+    public boolean closingAwaitsReader() {
+        return closings.awaitsReader();
+    }
+
     public long lastClosingMs() {
         return closings.lastMs();
     }
@@ -437,6 +441,8 @@ public final class OmsMachine implements Machine {
             matching.askTime(ask.matchingGroup(), timeMs);
         } else if (call instanceof OmsCall.SetPressure pressure) {
             state.venue.setPressure(pressure.matchingGroup(), pressure.level());
+        } else if (call instanceof OmsCall.TellReturns) {
+            reply = new OmsReply.Failed("that is for the leader, and not for its log");
         } else if (!(call instanceof OmsCall.Query)) {
             throw new NoOtherCase(call);
         }

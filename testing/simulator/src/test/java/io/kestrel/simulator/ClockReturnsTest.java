@@ -102,17 +102,33 @@ class ClockReturnsTest {
         KnownBug.expectFailure("D2", "[RETURN, READER]", this::assertAReaderVoidsTheReturn);
     }
 
-    @Test
-    void soDoesOneWhoseLeaderWasStoppedWhileTheClocksWereBehind() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneWhoseLeaderWasStoppedWhileTheClocksWereBehind(boolean reboots) {
         LongStream.of(0, DAY_MS).forEach(this::jump);
         var absent = scenario.peersOf(scenario.awaitLeader("oms-1")).get(0);
-        absent.host().crash();
+        Consumer<SimHost> stop = reboots ? SimHost::cutPower : SimHost::crash;
+        stop.accept(absent.host());
         LongStream.of(-DAY_MS, DAY_MS).forEach(this::jump);
         absent.host().start();
         scenario.waitSeconds(10);
         scenario.handOver(absent);
 
-        KnownBug.expectFailure("shelf-2", "[RETURN, READER]", this::assertAReaderVoidsTheReturn);
+        assertAReaderVoidsTheReturn();
+    }
+
+    @Test
+    void aLeaderThatMissedAReturnVoidsNothingByAnOlderOne() {
+        LongStream.of(0, DAY_MS, -DAY_MS, DAY_MS).forEach(this::jump);
+        assertAReaderVoidsTheReturn();
+        var absent = scenario.peersOf(scenario.awaitLeader("oms-1")).get(0);
+        absent.host().crash();
+        LongStream.of(DAY_MS, -DAY_MS).forEach(this::jump);
+        absent.host().start();
+        scenario.waitSeconds(10);
+        scenario.handOver(absent);
+
+        assertThat(basesAfterAReader()).endsWith(Basis.RETURN, Basis.READER);
     }
 
     @Test

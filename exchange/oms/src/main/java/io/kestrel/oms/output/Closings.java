@@ -62,6 +62,10 @@ public final class Closings {
         return changes.ends();
     }
 
+    public boolean awaitsReader() {
+        return awaitsReader.get(0) != 0;
+    }
+
     /** The whole second of the last closing, in milliseconds. */
     public long lastMs() {
         return 1_000 * lastSecond.get(0);

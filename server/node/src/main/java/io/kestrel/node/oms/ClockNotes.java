@@ -12,15 +12,19 @@ record ClockNotes(
         List<Long> settingsMs,
         List<Matching> matching,
         boolean closingIsDue,
-        @Since(2) List<Long> leftSettingsMs) {
+        @Since(2) List<Long> leftSettingsMs,
+        @Since(3) List<Return> lastReturn) {
     private static final Envelope<ClockNotes> ENVELOPE = new Envelope<>(ClockNotes.class);
 
     record Matching(int group, long sharedSettingMs, long aheadSequence, long doneSequence) {}
 
+    /** The setting that the time came back to, and about when its closing was written. */
+    record Return(long settingMs, long timeMs) {}
+
     static ClockNotes in(Scratchpad pad) {
         return Objects.requireNonNullElse(
                 ENVELOPE.open(new UnsafeBuffer(pad.read()), Scratchpad.WITNESS_BYTES),
-                new ClockNotes(List.of(), List.of(), false, List.of()));
+                new ClockNotes(List.of(), List.of(), false, List.of(), List.of()));
     }
 
     /** A setting as it is noted, so that the notes do not change with every entry. */

@@ -32,13 +32,12 @@ final class ClockReturns implements Caller.Answer {
     private static final int FOLLOWERS_ROUNDS = 3;
     private static final int MOST_SETTINGS = 64;
 
+    final LeftSettings left;
+
     private final CommonParts node;
 
     /** Each is the group's time less the steady clock's. They are in the order in which they came, and the last is in force. */
     private final LongArrayList settingsMs = new LongArrayList();
-
-    /** Those that the time has come back from, and which are later than where it last came back to. */
-    private final List<Long> leftSettingsMs = new ArrayList<>();
 
     private final Map<Integer, Matching> matching = new TreeMap<>();
 
@@ -75,7 +74,7 @@ final class ClockReturns implements Caller.Answer {
         comparedNs = askedNs;
         notes = ClockNotes.in(node.scratchpad());
         settingsMs.addAll(notes.settingsMs());
-        leftSettingsMs.addAll(notes.leftSettingsMs());
+        left = new LeftSettings(node, notes);
         closingIsDue = notes.closingIsDue();
         for (ClockNotes.Matching noted : notes.matching()) {
             var other = new Matching();
@@ -100,6 +99,9 @@ final class ClockReturns implements Caller.Answer {
                     node.call(OmsCall.CODEC.encode(new OmsCall.AskTime(group)), reply -> {});
                 }
             }
+            if (closingIsDue) {
+                left.onClosingDue(settingInForceMs());
+            }
             closingIsDue = closingIsDue && !hasClosed(oms, timeMs);
             roundsDue = closingIsDue ? roundsDue + 1 : 0;
             takeNotes();
@@ -114,22 +116,12 @@ final class ClockReturns implements Caller.Answer {
             leader.close();
             leader = null;
         }
-    }
-
-    /** On the leader, what a reader's request enters the log as. The group refuses it unless their clocks agree. */
-    OmsCall.CloseDays ofReader(long readerTimeMs) {
-        long settingMs = readerTimeMs - node.platform().nanoTime() / 1_000_000;
-        boolean wasLeft = leftSettingsMs.stream().anyMatch(leftMs -> isSame(leftMs, settingMs));
-        return new OmsCall.CloseDays(readerTimeMs, wasLeft ? Change.Basis.READER_AGAINST_RETURNS : Change.Basis.READER);
+        left.poll(oms, nowNs, leading);
     }
 
     private void onReturn(List<Long> fromSettingsMs, long toSettingMs) {
         closingIsDue = true;
-        fromSettingsMs.forEach(settingMs -> leftSettingsMs.add(ClockNotes.rounded(settingMs)));
-        leftSettingsMs.removeIf(leftMs -> leftMs < toSettingMs || isSame(leftMs, toSettingMs));
-        leftSettingsMs
-                .subList(0, Math.max(0, leftSettingsMs.size() - MOST_SETTINGS))
-                .clear();
+        left.onReturn(fromSettingsMs, toSettingMs);
     }
 
     private boolean hasClosed(OmsMachine oms, long timeMs) {
@@ -170,7 +162,8 @@ final class ClockReturns implements Caller.Answer {
                 settingsMs.stream().map(ClockNotes::rounded).toList(),
                 others,
                 closingIsDue,
-                List.copyOf(leftSettingsMs));
+                left.settingsMs(),
+ List.of(left.lastReturn()));
         if (!now.equals(notes)) {
             notes = now;
             now.writeTo(node.scratchpad());
@@ -216,7 +209,7 @@ final class ClockReturns implements Caller.Answer {
         return settingsMs.getLong(settingsMs.size() - 1);
     }
 
-    private static boolean isSame(long settingMs, long otherMs) {
+    static boolean isSame(long settingMs, long otherMs) {
         return Math.abs(settingMs - otherMs) <= Closings.MAX_SKEW_MS;
     }
 

@@ -123,6 +123,7 @@ public final class OmsProgram implements Program {
 
     @Override
     public void onCommand(CallerSession session, long call, DirectBuffer command, Consumer<NodeMessage> answer) {
+        Consumer<DirectBuffer> replied = reply -> answer.accept(new NodeMessage.Reply(call, reply));
         Optional<Unconfirmed> waits = replies.kindOf(command);
         if (waits.isPresent()) {
             node.call(
@@ -135,8 +136,16 @@ public final class OmsProgram implements Program {
                                     doubt.isEmpty()
                                             ? new NodeMessage.Reply(call, reply)
                                             : new NodeMessage.Rejected(call, doubt))));
+        } else if (Codec.isOfKind(command, OmsCall.TellReturns.class)) {
+            clockReturns.left.onWord((OmsCall.TellReturns) OmsCall.CODEC.decode(command));
+            replied.accept(Upkeep.NOTHING);
+        } else if (Codec.isOfKind(command, OmsCall.CloseDays.class)
+                && OmsCall.CODEC.decode(command) instanceof OmsCall.CloseDays close
+                && !(session.scope() == Scope.NODE && close.basis() == Change.Basis.RETURN)) {
+            clockReturns.left.judge(
+                    session, close.readerTimeMs(), judged -> node.call(OmsCall.CODEC.encode(judged), replied));
         } else {
-            node.call(entryFor(session, command), reply -> answer.accept(new NodeMessage.Reply(call, reply)));
+            node.call(entryFor(session, command), replied);
         }
     }
 
@@ -195,12 +204,14 @@ public final class OmsProgram implements Program {
     public void onLeadChanged() {
         batches.clear();
         replies.clear();
+        clockReturns.left.onLeadChanged();
     }
 
     @Override
     public void forget(CallerSession session) {
         batches.forget(session);
         replies.forget(session);
+        clockReturns.left.forget(session);
     }
 
     @Override
@@ -270,11 +281,6 @@ public final class OmsProgram implements Program {
 
     /** A ledger's key releases only what a majority of the ledgers have asked to. */
     private DirectBuffer entryFor(CallerSession session, DirectBuffer command) {
-        if (Codec.isOfKind(command, OmsCall.CloseDays.class)) {
-            var close = (OmsCall.CloseDays) OmsCall.CODEC.decode(command);
-            boolean ofMember = session.scope() == Scope.NODE && close.basis() == Change.Basis.RETURN;
-            return ofMember ? command : OmsCall.CODEC.encode(clockReturns.ofReader(close.readerTimeMs()));
-        }
         if (session.scope() != Scope.LEDGER
                 || !(OmsCall.CODEC.decode(command) instanceof OmsCall.ReleaseRequests release)) {
             return command;

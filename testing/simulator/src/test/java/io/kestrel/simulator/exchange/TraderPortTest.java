@@ -24,6 +24,7 @@ import io.kestrel.protocol.TraderMessage;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -147,6 +148,34 @@ class TraderPortTest {
                 .filteredOn(TraderMessage.ReportsLost.class::isInstance)
                 .hasSize(1);
         assertThat(port.reports).isEqualTo(alice.reports.subList(2, 10));
+    }
+
+    @Test
+    void aDropCopyGetsThemAllAlthoughTheyAreMoreThanTheGatewayHolds() {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
+        alice.order(1, false, GTC);
+        trimReports();
+        port.replaysAll = true;
+        port.stallsAtSnapshot = true;
+        logOn(Scope.WATCH).sendReportsAfter(ReportCursor.START);
+        floor.await("a part of a snapshot", () -> port.queuedBytes > 0);
+
+        for (int batch = 0; batch < 25; batch++) {
+            alice.order(1_000, true, IOC);
+            floor.world.runFor(200 * World.MILLIS);
+        }
+        trimReports();
+        port.stallsAtSnapshot = false;
+        port.queuedBytes = 0;
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(port.reports.size()).isGreaterThan(30_000);
+        KnownBug.expectFailure(
+                "readers-1",
+                "but was: 2",
+                () -> assertThat(port.messages)
+                        .filteredOn(TraderMessage.ReportsLost.class::isInstance)
+                        .hasSize(1));
     }
 
     @Test
