@@ -39,7 +39,8 @@ class ApiOutageTest {
             Thread.sleep(1_000);
 
             assertThat(api.get("balances", 1).get().statusCode()).isEqualTo(200);
-            // If they held the turns at the ledgers, each of these would wait for a dozen of them, and the pause lets the next dozen in.
+            // If they held the turns at the ledgers, each of these would wait for a dozen of them, and the pause lets
+            // the next dozen in.
             for (int call = 0; call < 3; call++) {
                 assertThat(api.get("transfers", 1).get().statusCode()).isEqualTo(200);
                 Thread.sleep(1_000);

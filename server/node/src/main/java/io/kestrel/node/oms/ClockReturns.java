@@ -163,7 +163,7 @@ final class ClockReturns implements Caller.Answer {
                 others,
                 closingIsDue,
                 left.settingsMs(),
- List.of(left.lastReturn()));
+                List.of(left.lastReturn()));
         if (!now.equals(notes)) {
             notes = now;
             now.writeTo(node.scratchpad());
