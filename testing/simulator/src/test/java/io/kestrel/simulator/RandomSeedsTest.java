@@ -76,9 +76,9 @@ class RandomSeedsTest {
         assertThat(batch.failures()).map(SeedRange::describe).isEmpty();
     }
 
-    /** In one an intact member gave up its vote, and in the other an empty member waited for two that ran. */
+    /** In one an intact member gave up its vote, in one an empty member waited for two that ran, and in one a frame stayed slow. */
     @ParameterizedTest
-    @ValueSource(longs = {47_005_482, 47_009_316})
+    @ValueSource(longs = {47_005_482, 47_009_316, 60_005_082})
     void soDoSeedsThatOnceLeftAGroupWithoutALeader(long seed) {
         assertThat(Simulation.run(seed).failure()).isEmpty();
     }

@@ -75,6 +75,7 @@ public final class Nemesis {
     public void heal() {
         world.trace().event("nemesis", "* heals everything");
         episodes.endAll();
+        world.network().retimeFramesUnderWay();
         world.network().setDelays(300 * World.MICROS, 0);
         world.network().setLingerChance(0);
         world.hosts().forEach(SimHost::start);

@@ -3,6 +3,7 @@ package io.kestrel.simulator.world;
 import io.kestrel.platform.Address;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ public final class SimNetwork {
     private final Set<SimHost> blockedPorts = new HashSet<>();
     private final Map<Route, Long> lastingDelaysNs = new HashMap<>();
     private final Map<Route, Long> bytesPerSecond = new HashMap<>();
+    private final Set<SimWire> narrowed = new LinkedHashSet<>();
     private long longestDelayNs = 300 * World.MICROS;
     private double hiccupChance;
     private double lingerChance;
@@ -46,6 +48,16 @@ public final class SimNetwork {
     public void narrow(SimHost from, SimHost to, long newBytesPerSecond) {
         from.note("sends " + (newBytesPerSecond == 0 ? "any" : newBytesPerSecond) + " bytes a second to " + to);
         bytesPerSecond.put(new Route(from, to), newBytesPerSecond);
+    }
+
+    /** A frame keeps the rate at which it was sent, even if its route is widened, until this is called. */
+    public void retimeFramesUnderWay() {
+        narrowed.forEach(SimWire::retime);
+        narrowed.clear();
+    }
+
+    void onNarrowed(SimWire wire) {
+        narrowed.add(wire);
     }
 
     long sendingNs(SimHost from, SimHost to, int bytes) {

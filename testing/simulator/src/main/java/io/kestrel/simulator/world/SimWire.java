@@ -1,6 +1,7 @@
 package io.kestrel.simulator.world;
 
 import java.util.ArrayDeque;
+import java.util.List;
 
 /** One direction of a connection. It delivers in order, however long that takes, and outlives its sender. */
 final class SimWire {
@@ -30,6 +31,9 @@ final class SimWire {
 
     void carry(long drawnNs, int bytes, Runnable arrival) {
         long sendingNs = world.network().sendingNs(from, to, bytes);
+        if (sendingNs > 0) {
+            world.network().onNarrowed(this);
+        }
         busyUntilNs = Math.max(busyUntilNs, world.nowNs()) + sendingNs;
         long delayNs = busyUntilNs - world.nowNs() + drawnNs + world.network().lastingDelayNs(from, to);
         undeliveredBytes += bytes;
@@ -39,6 +43,22 @@ final class SimWire {
                 pumping = true;
                 world.after(delayNs, pump);
             }
+        }
+    }
+
+    /** Sends what is on its way at the route's present rate. */
+    void retime() {
+        List<Packet> underWay = List.copyOf(packets);
+        packets.clear();
+        busyUntilNs = world.nowNs();
+        for (Packet packet : underWay) {
+            long sendingNs = world.network().sendingNs(from, to, packet.bytes());
+            busyUntilNs += sendingNs;
+            long dueNs = Math.min(packet.dueNs(), busyUntilNs + world.network().lastingDelayNs(from, to));
+            packets.add(new Packet(dueNs, sendingNs, packet.bytes(), packet.arrival()));
+        }
+        if (!packets.isEmpty()) {
+            world.after(0, pump);
         }
     }
 
