@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.kestrel.operations.Await;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,6 +92,8 @@ class RestoredOntoEmptyLedgersTest {
 
             assertThat(local.ok(restoresDay)).isEqualTo(given);
             local.ok("verify");
+            long rows = KeeperFaultsTest.number(local.process("ledger-1").node(), "SELECT COUNT(*) FROM changes WHERE name = 'payout'");
+            KnownBug.expectFailure("crate-2", "the payout's rows", () -> assertThat(rows).as("the payout's rows").isPositive());
         }
     }
 

@@ -64,6 +64,45 @@ class SiteReturnTest {
     }
 
     @Test
+    void itYieldsToOneThatRunsThePreviousReleaseWhoseOwnNodesCanBeUpgraded() throws IOException {
+        PreviousRelease previous = new PreviousRelease("0.5.0");
+        try (TestCluster old = new TestCluster(dir.resolve("old"));
+                TestCluster far = new TestCluster(dir.resolve("far"))) {
+            Upgrades.create(previous, old, " --replicas 1");
+            previous.ok(old, "add-site standby");
+            previous.ok(old, "down");
+            previous.ok(old, "up");
+            previous.ok(old, "down");
+            moveTheStandby(old, far);
+            previous.ok(far, PROMOTE);
+
+            NodeProcess replica = old.process("oms-1-a");
+            replica.start();
+            assertThat(Await.until(TestCluster.PATIENCE, () -> !replica.isRunning() || serves(old, "oms-1-a"))).isTrue();
+            assertThat(Files.readString(replica.log())).contains("knows of a promotion");
+
+            far.ok("stop bus-1-standby-a");
+            far.ok("start bus-1-standby-a");
+            far.leaderOf("bus-1");
+        }
+    }
+
+    @Test
+    void aPromotionWorksAlthoughTheOperatorsKeyIsRevoked() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            Path key = Files.writeString(Files.createTempFile(dir, "alice", ".key"), local.ok("key admin alice").get(0));
+            SitesTest.confirm(local, "revoke admin operator --serial 1 --key-file " + key);
+            local.run(PROMOTE).failedWith(1, "the old site is not stopped");
+            SitesTest.killTheServingSite(local);
+
+            local.ok(PROMOTE);
+
+            local.ok("resume --key-file " + key);
+            local.ok("verify --key-file " + key);
+        }
+    }
+
+    @Test
     void aGroupThatHasNeverHeardTheKeeperAsksToo() throws IOException {
         try (TestCluster local = new TestCluster(dir).up("--replicas 1 --standby")) {
             local.ok("stop keeper-standby");

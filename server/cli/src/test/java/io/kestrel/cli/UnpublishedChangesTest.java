@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.protocol.BusCall;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +20,32 @@ class UnpublishedChangesTest {
 
     @TempDir
     private Path dir;
+
+    @Test
+    void aRestoreReadsAtTheStandbyWhatTheBusHasTrimmedAndTheLedgersHaveLost() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            SitesTest.confirm(local, "revoke trade 1 --serial 1");
+            SitesTest.awaitFarRecord(local);
+            local.awaitStatus("a trim", status -> status.stream("changes-1").filter(now -> now.trimmedId() == now.lastId()).isPresent());
+            try (Cluster cluster = local.open()) {
+                assertThat(Await.until(TestCluster.PATIENCE, () -> {
+                    BusCall.Cursors bus = cluster.bus().call(new BusCall.Describe("changes-1"), TestCluster.PATIENCE);
+                    return bus.trimmed().equals(bus.tail());
+                })).isTrue();
+            }
+            local.ok("down");
+            new Disks(local, dir).erase("oms-1-a");
+            new Disks(local, dir).erase("ledger-1");
+
+            assertThat(local.ok("restore --accept-data-loss --from " + dir.resolve("backup")))
+                    .anyMatch(line -> line.contains("operator: revoke"));
+            local.ok("up");
+            try (Cluster cluster = local.open()) {
+                assertThat(cluster.venue().groups().get(0).revocations()).hasSize(1);
+            }
+        }
+    }
 
     @Test
     void aRestoreNamesThoseOfAGroupThatItsBackupLacks() throws IOException {

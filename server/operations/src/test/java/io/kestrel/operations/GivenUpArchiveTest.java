@@ -80,6 +80,14 @@ class GivenUpArchiveTest {
     }
 
     @Test
+    void alsoOnAHostThatHasKeptOnlyItsDataDisks() throws IOException {
+        move(true);
+        Files.delete(dir.resolve("generations/ledger-1.moves"));
+
+        assertThat(readAfterAStart()).isEqualTo(new Piece.End(0, ""));
+    }
+
+    @Test
     void storageThatIsMountedLateDoesNotBringItBack() throws IOException {
         move(true);
         Path away = Files.move(archive, dir.resolve("unmounted"));
