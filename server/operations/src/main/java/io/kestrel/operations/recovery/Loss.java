@@ -151,7 +151,7 @@ final class Loss {
     }
 
     private void addChanges(String stream, long afterId, long lastId) throws IOException {
-        addChanges(stream, new LostChanges(remains, stream, afterId, lastId));
+        addChanges(stream, new LostChanges(remains.or(standby), stream, afterId, lastId));
         addChanges(stream, standby.changesAfter(stream, Math.max(afterId, lastId)));
     }
 

@@ -186,7 +186,7 @@ public final class Planner {
                 .last()
                 .id();
         LaterMessages both = (name, afterId, lastId, visitor) -> {
-            List<String> unread = new ArrayList<>(remains.read(name, afterId, knownId, visitor));
+            List<String> unread = new ArrayList<>(remains.or(standby).read(name, afterId, knownId, visitor));
             unread.addAll(standby.read(name, Math.max(afterId, knownId), lastId, visitor));
             return unread;
         };

@@ -4,6 +4,9 @@ import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.StreamReader;
 import io.kestrel.ledger.database.Ledgers;
+import io.kestrel.ledger.record.Copies;
+import io.kestrel.ledger.record.Piece;
+import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LedgerRecord;
@@ -14,11 +17,20 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Reads what was published after a backup or a survivor ends: from the ledgers, and then from the bus. */
-record Remains(Cluster cluster, boolean busLost) implements LaterMessages {
+/** Reads what was published after a backup or a survivor ends: from the ledgers, and then from the bus. {@code spare} fills in what both lack. */
+record Remains(Cluster cluster, boolean busLost, RecordSource spare) implements LaterMessages {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    Remains(Cluster cluster, boolean busLost) {
+        this(cluster, busLost, new Copies(List.of()));
+    }
+
+    Remains or(StandbyLedger standby) {
+        return new Remains(cluster, busLost, standby.rows());
+    }
 
     /** How far any ledger that can be read has posted a stream; 0 if there is none. */
     long postedId(String stream) throws IOException {
@@ -50,7 +62,11 @@ record Remains(Cluster cluster, boolean busLost) implements LaterMessages {
         Progress progress = new Progress(afterId, visitor);
         if (afterId < lastId && isRecorded(stream)) {
             try (LedgerRecord record = new LedgerRecord(cluster)) {
-                record.forEach(stream, afterId, lastId, progress);
+                RecordSource either = (name, id) -> {
+                    Piece own = readIfAble(record, name, id);
+                    return own instanceof Piece.Held ? own : readSpare(name, id).orElse(own);
+                };
+                either.forEach(stream, afterId, lastId, progress);
             } catch (KestrelException ignored) {
                 // The bus may have the rest.
             }
@@ -64,6 +80,23 @@ record Remains(Cluster cluster, boolean busLost) implements LaterMessages {
         }
         progress.passOver(lastId);
         return progress.passed;
+    }
+
+    /** The bus comes first, since after a forced admission the spare may have other messages than were published. */
+    private Optional<Piece> readSpare(String stream, long afterId) {
+        if (!(spare.read(stream, afterId) instanceof Piece.Held held)) {
+            return Optional.empty();
+        }
+        long trimmedId = busLost ? Long.MAX_VALUE : cluster.bus().call(new BusCall.Describe(stream), TIMEOUT).trimmed().id();
+        return afterId < trimmedId ? Optional.of(held.through(trimmedId)) : Optional.empty();
+    }
+
+    private static Piece readIfAble(LedgerRecord record, String stream, long afterId) {
+        try {
+            return record.read(stream, afterId);
+        } catch (KestrelException unreadable) {
+            return new Piece.End(0, String.valueOf(unreadable.getMessage()));
+        }
     }
 
     private void readBus(String stream, long lastId, Progress progress) {

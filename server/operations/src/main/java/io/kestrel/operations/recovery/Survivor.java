@@ -186,8 +186,9 @@ public final class Survivor {
 
     private List<String> lostChanges(Positions own) throws IOException {
         String stream = Streams.changes(Streams.source(group));
-        List<String> lines = new ArrayList<>(lostPublished(stream, own));
+        List<String> lines = new ArrayList<>();
         try (StandbyLedger standby = StandbyLedger.open(cluster, readsStandby)) {
+            lines.addAll(lostPublished(stream, own, standby));
             LostChanges later = standby.changesAfter(
                     stream,
                     givenUp.isEmpty()
@@ -201,7 +202,7 @@ public final class Survivor {
     }
 
     /** No other group acts on a change, so the member can go on without it, from the published tail and a new opening. */
-    private List<String> lostPublished(String stream, Positions own) throws IOException {
+    private List<String> lostPublished(String stream, Positions own, StandbyLedger standby) throws IOException {
         long heldId = own.output(stream).last().id();
         givenUp = others.values().stream()
                 .flatMap(other -> other.inputs().stream())
@@ -215,7 +216,7 @@ public final class Survivor {
         Remains remains = new Remains(cluster, false);
         long commonId = commonId(remains, givenUp.get(0).tail().id(), stream, own);
         LostChanges lost =
-                new LostChanges(remains, stream, commonId, givenUp.get(0).tail().id());
+                new LostChanges(remains.or(standby), stream, commonId, givenUp.get(0).tail().id());
         revoked.addAll(lost.revoked());
         claims.addAll(lost.claims());
         if (commonId < heldId && isBusBehind(stream, heldId)) {
