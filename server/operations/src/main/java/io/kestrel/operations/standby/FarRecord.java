@@ -68,15 +68,15 @@ final class FarRecord implements Closeable {
 
     /** Takes each stream a little further. Returns whether any could go on at once. A {@link KestrelException} says that only the serving ledgers could give it more. */
     boolean step() throws IOException, SQLException {
-        return step(!mayHaveAnotherHistory());
+        boolean differs = differsFromTheCopy();
+        return step(!differs && changesHaveJoined(), !differs);
     }
 
-    private boolean step(boolean posts) throws IOException, SQLException {
+    private boolean step(boolean posts, boolean copiesChanges) throws IOException, SQLException {
         boolean more = false;
         KestrelException silence = null;
         boolean syncs = System.nanoTime() - syncedNs >= SYNC_NS;
         syncedNs = syncs ? System.nanoTime() : syncedNs;
-        // Changes come first, so no trade is posted if they fail.
         for (String stream : new TreeSet<>(copy.streams().keySet())) {
             if (isRecorded(stream)) {
                 Stretches source = sourceOf(stream);
@@ -87,7 +87,7 @@ final class FarRecord implements Closeable {
                     if (posts && source.hasAfter(beforeId)) {
                         post(stream, source.after(beforeId));
                     }
-                } else if (posts && (beforeId < source.reel.start() || endsInAnEarlierLife(stream))) {
+                } else if ((isChanges(stream) ? copiesChanges : posts) && (beforeId < source.reel.start() || endsInAnEarlierLife(stream))) {
                     try {
                         copyHistory(stream, source.reel.start());
                     } catch (KestrelException e) {
@@ -95,7 +95,7 @@ final class FarRecord implements Closeable {
                     }
                 }
                 long afterId = endOf(stream).id();
-                more |= beforeId < afterId && afterId < wantedId;
+                more |= beforeId < afterId && (afterId < wantedId || !posts);
                 Recorder recorder = recorders.get(stream);
                 if (recorder != null && (syncs || afterId == beforeId)) {
                     recorder.sync();
@@ -113,12 +113,30 @@ final class FarRecord implements Closeable {
     /** Takes each stream as far as it can go. */
     void finish() throws IOException, SQLException {
         for (boolean more = true; more; ) {
-            more = step(true);
+            more = step(true, true);
         }
     }
 
     /** If one stream's rows are not the copy's, the others get nothing from it, or an older copy's promotion would join two histories. */
     boolean mayHaveAnotherHistory() throws IOException, SQLException {
+        return differsFromTheCopy() || !changesHaveJoined();
+    }
+
+    /** Changes that end before the copy starts are known to be of its history only once the serving ledgers' have led from them to it. */
+    private boolean changesHaveJoined() throws IOException, SQLException {
+        for (String stream : tables.keySet()) {
+            if (isChanges(stream) && copy.streams().containsKey(stream) && !sourceOf(stream).has(endOf(stream))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isChanges(String stream) {
+        return Streams.kind(stream).equals("changes");
+    }
+
+    private boolean differsFromTheCopy() throws IOException, SQLException {
         for (String stream : copy.streams().keySet()) {
             if (tables.containsKey(stream)) {
                 Position end = endOf(stream);
