@@ -33,11 +33,13 @@ public record SiteFolders(Cluster cluster) {
         if (isOutdated(node)) {
             setAside(node, "before-move-" + moves);
         }
-        Path note = noteOf(node);
-        if (!unseenMoves(node).isEmpty() || !Files.exists(note)) {
-            PrivateFiles.folder(requireNonNull(note.getParent()));
-            DurableFiles.sync(requireNonNull(cluster.file().getParent()));
-            DurableFiles.write(note, moves + "\n");
+        boolean moved = !unseenMoves(node).isEmpty();
+        for (Path note : notesOf(node)) {
+            if (moved || !Files.exists(note)) {
+                PrivateFiles.folder(requireNonNull(note.getParent()));
+                DurableFiles.sync(note.resolveSibling(".."));
+                DurableFiles.write(note, moves + "\n");
+            }
         }
     }
 
@@ -57,18 +59,22 @@ public record SiteFolders(Cluster cluster) {
 
     private List<Sites.Move> unseenMoves(NodeConfig node) throws IOException {
         List<Sites.Move> moves = cluster.config().sites().moves();
-        Path note = noteOf(node);
+        int least = moves.size();
+        for (Path note : notesOf(node)) {
         int seen = Files.exists(note) ? Integer.parseInt(Files.readString(note).strip()) : moves.size();
         if (seen > moves.size()) {
             throw new IllegalArgumentException(
                     cluster.file() + " is from before the venue last changed its site; copy the current file here");
         }
-        return moves.subList(seen, moves.size());
+least = Math.min(least, seen);
+}
+        return moves.subList(least, moves.size());
     }
 
-    /** It says how many moves there had been when the folder was last used. */
-    private Path noteOf(NodeConfig node) {
-        return cluster.file().resolveSibling("generations").resolve(node.name() + ".moves");
+    /** Each says how many moves there had been when the folder was last used. A ledger's rows may outlive either of its two. */
+    private List<Path> notesOf(NodeConfig node) {
+        Path hosts = cluster.file().resolveSibling("generations").resolve(node.name() + ".moves");
+        return node.isReplica() ? List.of(hosts) : List.of(node.dataDir().resolve("moves"), hosts);
     }
 
     private void setAside(NodeConfig node, String name) throws IOException {
