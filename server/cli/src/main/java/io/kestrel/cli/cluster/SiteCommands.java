@@ -82,13 +82,15 @@ public final class SiteCommands {
 
         @Override
         public void run(Cluster cluster) throws IOException {
-            Promotion promotion = new Promotion(cluster, site, saidStopped, System.out::println);
+            try (Cluster recovering = cluster.reopenForRecovery()) {
+            Promotion promotion = new Promotion(recovering, site, saidStopped, System.out::println);
             if (!acceptsLoss || !oldSiteStopped || cluster.hasGivenKey()) {
                 throw new IllegalArgumentException(
                         "nothing was changed. A promotion takes no --key-file, and needs --accept-data-loss and --old-site-is-stopped; "
-                                + StandbyStatus.of(cluster).summary());
+                                + StandbyStatus.of(recovering).summary());
             }
             promotion.run();
+}
             System.out.println(site
                     + " serves. A promotion leaves the venue halted: make up for what is lost, and then run resume.");
         }
