@@ -14,7 +14,7 @@ import java.util.List;
  * @param remark why it is slow or has given up the lead, although it works; or empty
  * @param processorPercent how much of the processor time that it wants it gets; zero if that is not known
  * @param standbyLagMs from a keeper: the age of what a promotion would keep
- * @param promotions from a replica or a keeper: how many the cluster's file recorded when it started
+ * @param tenure from a replica or a keeper: one more than the promotions that its file recorded when it started; zero before 0.6.0
  */
 public record NodeStatus(
         String name,
@@ -35,7 +35,7 @@ public record NodeStatus(
         @Since(5) String remark,
         @Since(5) int processorPercent,
         @Since(5) long standbyLagMs,
-        @Since(6) int promotions) {
+        @Since(6) int tenure) {
     /** In the refusal of an outside key by a process that is running, but cut off. */
     public static final String CANNOT_TELL = "cannot tell whether the key has been revoked";
 
@@ -116,19 +116,19 @@ public record NodeStatus(
     }
 
     public NodeStatus withAlarms(List<String> raised) {
-        return with(raised, remark, processorPercent, standbyLagMs, promotions);
+        return with(raised, remark, processorPercent, standbyLagMs, tenure);
     }
 
     public NodeStatus withHealth(String said, int percent) {
-        return with(alarms, said, percent, standbyLagMs, promotions);
+        return with(alarms, said, percent, standbyLagMs, tenure);
     }
 
     public NodeStatus withStandbyLag(long lagMs) {
-        return with(alarms, remark, processorPercent, lagMs, promotions);
+        return with(alarms, remark, processorPercent, lagMs, tenure);
     }
 
     public NodeStatus withPromotions(int count) {
-        return with(alarms, remark, processorPercent, standbyLagMs, count);
+        return with(alarms, remark, processorPercent, standbyLagMs, count + 1);
     }
 
     private NodeStatus with(List<String> raised, String said, int percent, long lagMs, int promoted) {

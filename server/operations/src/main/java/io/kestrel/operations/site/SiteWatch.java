@@ -18,7 +18,8 @@ import java.util.function.Consumer;
 
 /**
  * Keeps asking the other site whether it has been promoted, which a node with an old copy of the cluster's file could not know. Only the
- * promotions in each side's file decide. Generations cannot, since a restore raises them at either site.
+ * promotions in each side's file decide. Generations cannot, since a restore raises them at either site. They stand in only for
+ * a node of 0.5.0, which gives no count.
  */
 public final class SiteWatch {
     private static final Duration EVERY = Duration.ofSeconds(1);
@@ -123,11 +124,13 @@ public final class SiteWatch {
     }
 
     private void judge(NodeConfig node, NodeStatus said) {
-        if (said.promotions() > sites.promotions()) {
+        int tenure = sites.promotions() + 1;
+        boolean counts = said.tenure() != 0;
+        if (counts ? said.tenure() > tenure : isAtOtherSite(node) && canVouchAsLeader(node) && isInLaterGeneration(said)) {
             onPromoted.accept(
                     said.name() + " knows of a promotion that this node's file lacks, so this node must not serve."
                             + " Copy the cluster's file from there");
-        } else if (said.promotions() == sites.promotions() && said.name().equals(node.name())) {
+        } else if ((counts ? said.tenure() == tenure : agreesWithoutACount(node, said)) && said.name().equals(node.name())) {
             if (canVouchAsKeeper(node) || (canVouchAsLeader(node) && said.role().equals("leader"))) {
                 vouchedFor = true;
             }
@@ -135,6 +138,23 @@ public final class SiteWatch {
                 keeperHeard.complete(true);
             }
         }
+    }
+
+    /** This site's own keeper also runs once the other site has been promoted, and a promoted leader is in a later generation. */
+    private boolean agreesWithoutACount(NodeConfig node, NodeStatus said) {
+        return node.isKeeper() ? isAtOtherSite(node) : !isInLaterGeneration(said) && (!isAtOtherSite(node) || isInThisGeneration(said));
+    }
+
+    private boolean isAtOtherSite(NodeConfig node) {
+        return sites.of(node).equals(sites.standby());
+    }
+
+    private boolean isInLaterGeneration(NodeStatus said) {
+        return said.inputs().stream().anyMatch(input -> input.fence().generation() > config.generation());
+    }
+
+    private boolean isInThisGeneration(NodeStatus said) {
+        return said.inputs().stream().anyMatch(input -> input.fence().generation() == config.generation());
     }
 
     private boolean canVouchAsKeeper(NodeConfig node) {
