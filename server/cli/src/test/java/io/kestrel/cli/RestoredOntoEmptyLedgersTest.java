@@ -92,8 +92,12 @@ class RestoredOntoEmptyLedgersTest {
 
             assertThat(local.ok(restoresDay)).isEqualTo(given);
             local.ok("verify");
-            long rows = KeeperFaultsTest.number(local.process("ledger-1").node(), "SELECT COUNT(*) FROM changes WHERE name = 'payout'");
-            KnownBug.expectFailure("crate-2", "the payout's rows", () -> assertThat(rows).as("the payout's rows").isPositive());
+            long rows = KeeperFaultsTest.number(
+                    local.process("ledger-1").node(), "SELECT COUNT(*) FROM changes WHERE name = 'payout'");
+            KnownBug.expectFailure(
+                    "crate-2",
+                    "the payout's rows",
+                    () -> assertThat(rows).as("the payout's rows").isPositive());
         }
     }
 

@@ -78,7 +78,8 @@ class SiteReturnTest {
 
             NodeProcess replica = old.process("oms-1-a");
             replica.start();
-            assertThat(Await.until(TestCluster.PATIENCE, () -> !replica.isRunning() || serves(old, "oms-1-a"))).isTrue();
+            assertThat(Await.until(TestCluster.PATIENCE, () -> !replica.isRunning() || serves(old, "oms-1-a")))
+                    .isTrue();
             assertThat(Files.readString(replica.log())).contains("knows of a promotion");
 
             far.ok("stop bus-1-standby-a");
@@ -90,7 +91,9 @@ class SiteReturnTest {
     @Test
     void aPromotionWorksAlthoughTheOperatorsKeyIsRevoked() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
-            Path key = Files.writeString(Files.createTempFile(dir, "alice", ".key"), local.ok("key admin alice").get(0));
+            Path key = Files.writeString(
+                    Files.createTempFile(dir, "alice", ".key"),
+                    local.ok("key admin alice").get(0));
             SitesTest.confirm(local, "revoke admin operator --serial 1 --key-file " + key);
             local.run(PROMOTE).failedWith(1, "the old site is not stopped");
             SitesTest.killTheServingSite(local);

@@ -27,12 +27,18 @@ class UnpublishedChangesTest {
             local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
             SitesTest.confirm(local, "revoke trade 1 --serial 1");
             SitesTest.awaitFarRecord(local);
-            local.awaitStatus("a trim", status -> status.stream("changes-1").filter(now -> now.trimmedId() == now.lastId()).isPresent());
+            local.awaitStatus(
+                    "a trim",
+                    status -> status.stream("changes-1")
+                            .filter(now -> now.trimmedId() == now.lastId())
+                            .isPresent());
             try (Cluster cluster = local.open()) {
                 assertThat(Await.until(TestCluster.PATIENCE, () -> {
-                    BusCall.Cursors bus = cluster.bus().call(new BusCall.Describe("changes-1"), TestCluster.PATIENCE);
-                    return bus.trimmed().equals(bus.tail());
-                })).isTrue();
+                            BusCall.Cursors bus =
+                                    cluster.bus().call(new BusCall.Describe("changes-1"), TestCluster.PATIENCE);
+                            return bus.trimmed().equals(bus.tail());
+                        }))
+                        .isTrue();
             }
             local.ok("down");
             new Disks(local, dir).erase("oms-1-a");

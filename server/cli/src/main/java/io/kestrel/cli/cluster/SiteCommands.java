@@ -83,14 +83,14 @@ public final class SiteCommands {
         @Override
         public void run(Cluster cluster) throws IOException {
             try (Cluster recovering = cluster.reopenForRecovery()) {
-            Promotion promotion = new Promotion(recovering, site, saidStopped, System.out::println);
-            if (!acceptsLoss || !oldSiteStopped || cluster.hasGivenKey()) {
-                throw new IllegalArgumentException(
-                        "nothing was changed. A promotion takes no --key-file, and needs --accept-data-loss and --old-site-is-stopped; "
-                                + StandbyStatus.of(recovering).summary());
+                Promotion promotion = new Promotion(recovering, site, saidStopped, System.out::println);
+                if (!acceptsLoss || !oldSiteStopped || cluster.hasGivenKey()) {
+                    throw new IllegalArgumentException(
+                            "nothing was changed. A promotion takes no --key-file, and needs --accept-data-loss and --old-site-is-stopped; "
+                                    + StandbyStatus.of(recovering).summary());
+                }
+                promotion.run();
             }
-            promotion.run();
-}
             System.out.println(site
                     + " serves. A promotion leaves the venue halted: make up for what is lost, and then run resume.");
         }

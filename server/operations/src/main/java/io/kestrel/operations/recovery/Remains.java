@@ -87,7 +87,12 @@ record Remains(Cluster cluster, boolean busLost, RecordSource spare) implements 
         if (!(spare.read(stream, afterId) instanceof Piece.Held held)) {
             return Optional.empty();
         }
-        long trimmedId = busLost ? Long.MAX_VALUE : cluster.bus().call(new BusCall.Describe(stream), TIMEOUT).trimmed().id();
+        long trimmedId = busLost
+                ? Long.MAX_VALUE
+                : cluster.bus()
+                        .call(new BusCall.Describe(stream), TIMEOUT)
+                        .trimmed()
+                        .id();
         return afterId < trimmedId ? Optional.of(held.through(trimmedId)) : Optional.empty();
     }
 

@@ -61,13 +61,14 @@ public record SiteFolders(Cluster cluster) {
         List<Sites.Move> moves = cluster.config().sites().moves();
         int least = moves.size();
         for (Path note : notesOf(node)) {
-        int seen = Files.exists(note) ? Integer.parseInt(Files.readString(note).strip()) : moves.size();
-        if (seen > moves.size()) {
-            throw new IllegalArgumentException(
-                    cluster.file() + " is from before the venue last changed its site; copy the current file here");
+            int seen =
+                    Files.exists(note) ? Integer.parseInt(Files.readString(note).strip()) : moves.size();
+            if (seen > moves.size()) {
+                throw new IllegalArgumentException(
+                        cluster.file() + " is from before the venue last changed its site; copy the current file here");
+            }
+            least = Math.min(least, seen);
         }
-least = Math.min(least, seen);
-}
         return moves.subList(least, moves.size());
     }
 

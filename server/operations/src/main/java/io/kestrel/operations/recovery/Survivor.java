@@ -215,8 +215,8 @@ public final class Survivor {
         }
         Remains remains = new Remains(cluster, false);
         long commonId = commonId(remains, givenUp.get(0).tail().id(), stream, own);
-        LostChanges lost =
-                new LostChanges(remains.or(standby), stream, commonId, givenUp.get(0).tail().id());
+        LostChanges lost = new LostChanges(
+                remains.or(standby), stream, commonId, givenUp.get(0).tail().id());
         revoked.addAll(lost.revoked());
         claims.addAll(lost.claims());
         if (commonId < heldId && isBusBehind(stream, heldId)) {

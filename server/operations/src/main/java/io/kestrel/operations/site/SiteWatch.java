@@ -126,11 +126,14 @@ public final class SiteWatch {
     private void judge(NodeConfig node, NodeStatus said) {
         int tenure = sites.promotions() + 1;
         boolean counts = said.tenure() != 0;
-        if (counts ? said.tenure() > tenure : isAtOtherSite(node) && canVouchAsLeader(node) && isInLaterGeneration(said)) {
+        if (counts
+                ? said.tenure() > tenure
+                : isAtOtherSite(node) && canVouchAsLeader(node) && isInLaterGeneration(said)) {
             onPromoted.accept(
                     said.name() + " knows of a promotion that this node's file lacks, so this node must not serve."
                             + " Copy the cluster's file from there");
-        } else if ((counts ? said.tenure() == tenure : agreesWithoutACount(node, said)) && said.name().equals(node.name())) {
+        } else if ((counts ? said.tenure() == tenure : agreesWithoutACount(node, said))
+                && said.name().equals(node.name())) {
             if (canVouchAsKeeper(node) || (canVouchAsLeader(node) && said.role().equals("leader"))) {
                 vouchedFor = true;
             }
@@ -142,7 +145,9 @@ public final class SiteWatch {
 
     /** This site's own keeper also runs once the other site has been promoted, and a promoted leader is in a later generation. */
     private boolean agreesWithoutACount(NodeConfig node, NodeStatus said) {
-        return node.isKeeper() ? isAtOtherSite(node) : !isInLaterGeneration(said) && (!isAtOtherSite(node) || isInThisGeneration(said));
+        return node.isKeeper()
+                ? isAtOtherSite(node)
+                : !isInLaterGeneration(said) && (!isAtOtherSite(node) || isInThisGeneration(said));
     }
 
     private boolean isAtOtherSite(NodeConfig node) {

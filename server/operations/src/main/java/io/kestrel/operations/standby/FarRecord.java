@@ -87,7 +87,8 @@ final class FarRecord implements Closeable {
                     if (posts && source.hasAfter(beforeId)) {
                         post(stream, source.after(beforeId));
                     }
-                } else if ((isChanges(stream) ? copiesChanges : posts) && (beforeId < source.reel.start() || endsInAnEarlierLife(stream))) {
+                } else if ((isChanges(stream) ? copiesChanges : posts)
+                        && (beforeId < source.reel.start() || endsInAnEarlierLife(stream))) {
                     try {
                         copyHistory(stream, source.reel.start());
                     } catch (KestrelException e) {
@@ -125,7 +126,9 @@ final class FarRecord implements Closeable {
     /** Changes that end before the copy starts are known to be of its history only once the serving ledgers' have led from them to it. */
     private boolean changesHaveJoined() throws IOException, SQLException {
         for (String stream : tables.keySet()) {
-            if (isChanges(stream) && copy.streams().containsKey(stream) && !sourceOf(stream).has(endOf(stream))) {
+            if (isChanges(stream)
+                    && copy.streams().containsKey(stream)
+                    && !sourceOf(stream).has(endOf(stream))) {
                 return false;
             }
         }
