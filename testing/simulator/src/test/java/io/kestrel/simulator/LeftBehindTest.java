@@ -10,7 +10,6 @@ import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -88,10 +87,7 @@ class LeftBehindTest {
             scenario.waitSeconds(1);
         }
 
-        KnownBug.expectFailure(
-                "return-1",
-                "installed a snapshot",
-                () -> assertThat(events).noneMatch(event -> event.startsWith("installed a snapshot")));
+        assertThat(events).noneMatch(event -> event.startsWith("installed a snapshot"));
         scenario.healAndAudit();
     }
 

@@ -79,6 +79,9 @@ final class Progress {
     /** Where sending last started afresh. Until the follower acknowledges more, its window counts from here. */
     private long windowStart;
 
+    /** Where its log was last found to end. A new link says nothing about that. */
+    private long foundIndex;
+
     Progress(
             ReplicaSettings settings,
             History history,
@@ -95,6 +98,7 @@ final class Progress {
         this.name = name;
         this.sentIndex = sentIndex;
         this.windowStart = sentIndex;
+        this.foundIndex = sentIndex;
         this.heardNs = heardNs;
         this.askedIndex = sentIndex;
         this.askedNs = heardNs;
@@ -143,9 +147,12 @@ final class Progress {
 
     /** The index after which it needs the leader's log. */
     long neededAfter() {
-        return hasLoadedSnapshot()
-                ? restoredIndex
-                : needsSnapshot() ? history.snapshots.valid().index() : Math.max(syncedIndex, windowStart);
+        if (hasLoadedSnapshot()) {
+            return restoredIndex;
+        }
+        return needsSnapshot()
+                ? history.snapshots.valid().index()
+                : Math.max(log.baseIndex(), Math.max(syncedIndex, foundIndex));
     }
 
     boolean isWorthKeepingFor(long nowNs) {
@@ -198,6 +205,7 @@ final class Progress {
             syncedIndex = Math.max(0, Math.min(syncedIndex, sentIndex));
             forgetAsking();
             windowStart = sentIndex;
+            foundIndex = sentIndex;
         }
     }
 
