@@ -23,7 +23,7 @@ import java.util.concurrent.Executor;
 import org.agrona.DirectBuffer;
 
 /**
- * Has replicas check the proofs of a process that lacks the cluster's secret. Any replica will do, so each idle one is sent a batch, and
+ * Has replicas check the proofs of a process that lacks the cluster's secret. Any replica that knows the revocations will do, so each idle one is sent a batch, and
  * leaders only while no follower answers. Any thread may ask; the rest is for the loop. Each question holds a connection, which bounds them.
  */
 public final class Vouchers {
@@ -33,7 +33,7 @@ public final class Vouchers {
     private static final long PATIENCE_NS = 4_000_000_000L;
     private static final String UNANSWERED = "busy: no replica answers, so this process " + NodeStatus.CANNOT_TELL;
 
-    private record Question(Proof proof, boolean needsCurrent, long askedNs, CompletableFuture<DirectBuffer> welcome) {}
+    private record Question(Proof proof, long askedNs, CompletableFuture<DirectBuffer> welcome) {}
 
     private static final class Voucher {
         final GroupLink group;
@@ -74,15 +74,11 @@ public final class Vouchers {
         groups.computeIfAbsent(group, absent -> GroupLink.toAll(platform, members, key, new Answers(group)));
     }
 
-    /**
-     * Fails with a {@link MalformedException}.
-     *
-     * @param needsCurrent whether only a replica that knows of every retired secret is to be believed
-     */
-    public CompletableFuture<DirectBuffer> ask(Proof proof, boolean needsCurrent) {
+    /** Fails with a {@link MalformedException}. */
+    public CompletableFuture<DirectBuffer> ask(Proof proof) {
         var welcome = new CompletableFuture<DirectBuffer>();
         loop.execute(() -> {
-            Question question = new Question(proof, needsCurrent, platform.nanoTime(), welcome);
+            Question question = new Question(proof, platform.nanoTime(), welcome);
             waiting.add(question);
             open.add(question);
         });
@@ -151,8 +147,7 @@ public final class Vouchers {
         for (int i = 0; i < voucher.batch.size(); i++) {
             Question question = voucher.batch.get(i);
             NodeMessage.Verdict verdict = answer.verdicts().get(i);
-            // One that is behind may also lack the newest secret.
-            if (!answer.current() && (question.needsCurrent || verdict.refusal().startsWith("other cluster"))) {
+            if (!answer.current()) {
                 waiting.addFirst(question);
             } else if (verdict.refusal().isEmpty()) {
                 question.welcome.complete(Writer.copyOf(verdict.welcome()));

@@ -89,7 +89,7 @@ final class LedgerPort implements Link.Listener {
         if (link.isAmong(revocations.contains())) {
             send(link, NodeMessage.Rejected.REVOKED);
             link.close();
-        } else if ((request instanceof NodeMessage.GetStatus || request instanceof NodeMessage.GetCredentials)
+        } else if ((request instanceof NodeMessage.GetStatus || request instanceof NodeMessage.Control)
                 && link.identity().isRevocable()
                 && !revocations.known().getAsBoolean()) {
             send(link, new NodeMessage.Rejected(NodeMessage.Rejected.WHOLE_LINK, UNKNOWN));

@@ -54,9 +54,11 @@ class LedgerPortTest {
                     .isGreaterThan(1 << 20);
 
             LedgerPort cutOff = new LedgerPort(IDLE, ledger, new Ledger.Revocations(key -> false, () -> false));
-            DeafLink admin = new DeafLink(new Identity(Scope.ADMIN, "gone", 1));
-            cutOff.onFrame(admin, NodeMessage.CODEC.encode(new NodeMessage.GetCredentials(1)));
-            assertThat(admin.closed).isTrue();
+            for (NodeMessage question : List.of(new NodeMessage.GetCredentials(1), new NodeMessage.GetRules(1))) {
+                DeafLink admin = new DeafLink(new Identity(Scope.ADMIN, "gone", 1));
+                cutOff.onFrame(admin, NodeMessage.CODEC.encode(question));
+                assertThat(admin.closed).as("closed after %s", question).isTrue();
+            }
         }
     }
 

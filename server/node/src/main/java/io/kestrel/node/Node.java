@@ -142,7 +142,7 @@ public final class Node {
         revocations = new KnownRevocations(platform, new Lag(replica), adapter);
         keyDesk = new KeyDesk(platform);
         port = new NodePort(platform, replica.inbox(), adapter, revocations, new OutdatedNodes(config), new Dispatch());
-        lead = new Lead(replica, port.sessions(), this::onLeadChanged);
+        lead = new Lead(replica, config.node(name).member(), port.sessions(), revocations, this::onLeadChanged);
         metrics = new NodeMetrics(replica, adapter, buffers, proposer, routes, pressures);
         repairer = new Repairer(platform, key, buffers, replica::repairSources);
         platform.network().listen(config.node(name).listening(), Link.MAX_FRAME_BYTES, port);
@@ -380,7 +380,7 @@ public final class Node {
             } else if (message instanceof NodeMessage.ChangeAccounts change) {
                 feeds.onChange(session, change);
             } else if (message instanceof NodeMessage.GetEnd question) {
-                feeds.onGetEnd(session, question);
+                feeds.onGetEnd(session, question, revocations);
             } else if (message instanceof NodeMessage.Watch watch) {
                 detour.onWatch(session.link.identity(), watch.stranded());
                 lateCopies.onWatch(session);

@@ -9,22 +9,27 @@ import io.kestrel.client.NodeConnection;
 import io.kestrel.client.Subscription;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
+import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Proof;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Writer;
+import io.kestrel.protocol.routing.Dialer;
 import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +47,7 @@ class OutsideKeysTest {
     private final SimReplica leader = scenario.awaitLeader("matching-1");
     private final SimReplica follower = scenario.peersOf(leader).get(0);
     private final List<NodeConnection> connections = new ArrayList<>();
+    private final List<Dialer> dialers = new ArrayList<>();
     private @Nullable Platform platform;
 
     OutsideKeysTest() {
@@ -50,6 +56,7 @@ class OutsideKeysTest {
                     platform = started;
                     started.add(nowNs -> {
                         connections.forEach(connection -> connection.poll(nowNs));
+                        dialers.forEach(dialer -> dialer.poll(nowNs));
                         return false;
                     });
                 })
@@ -148,9 +155,64 @@ class OutsideKeysTest {
 
         assertThat(ask(follower, LEAVER, node -> node.control(NodeMessage.GetMemory::new, PATIENCE)))
                 .contains("cannot tell");
-        String rules = ask(follower, LEAVER, node -> node.control(NodeMessage.GetRules::new, PATIENCE));
-        KnownBug.expectFailure(
-                "wires-6", "the rules", () -> assertThat(rules).as("the rules").isNotEqualTo(SERVED));
+        assertThat(ask(follower, LEAVER, node -> node.control(NodeMessage.GetRules::new, PATIENCE)))
+                .contains("cannot tell");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ADMIN", "GATEWAY"})
+    void norItsTermOrTheOtherMembers(Scope scope) {
+        Identity key = new Identity(scope, "broken-into", 1);
+        var watch = new NodeMessage.Watch(false);
+        scenario.isolateFromPeers(leader);
+        scenario.waitSeconds(3);
+
+        assertThat(answersOf(leader, key, watch))
+                .containsExactly(new NodeMessage.Leadership(0, false, List.of(leader.member())));
+        assertThat(((NodeMessage.Leadership) answersOf(leader, Identity.RECOVERY, watch).get(0)).members())
+                .hasSize(3);
+    }
+
+    @Test
+    void aCallerThatWasToldNothingHearsOfTheNextLeaderUnasked() {
+        List<SimReplica> members = scenario.group("matching-1").replicas();
+        members.forEach(scenario::isolateFromPeers);
+        scenario.waitSeconds(3);
+        List<List<NodeMessage>> heard = members.stream()
+                .map(member -> answersOf(member, STAYER, new NodeMessage.Watch(false)))
+                .toList();
+
+        scenario.world.network().mendAll();
+        SimReplica next = scenario.awaitLeader("matching-1");
+        scenario.world.runFor(50 * World.MILLIS);
+
+        assertThat(heard.get(members.indexOf(next)))
+                .last()
+                .isInstanceOfSatisfying(NodeMessage.Leadership.class, claim -> {
+                    assertThat(claim.leading()).isTrue();
+                    assertThat(claim.members()).hasSize(3);
+                });
+    }
+
+    @Test
+    void aProcessThatMayBeRevokedLearnsNoStreamsEndAndHasNoCallerVouchedFor() {
+        Identity ledger = new Identity(Scope.LEDGER, "broken-into", 1);
+        var getEnd = new NodeMessage.GetEnd("results-1");
+        scenario.trade(10);
+        assertThat(answersOf(follower, ledger, getEnd)).singleElement().isNotEqualTo(new NodeMessage.End(0));
+
+        scenario.isolateFromPeers(follower);
+        scenario.waitSeconds(3);
+
+        assertThat(answersOf(follower, ledger, getEnd)).containsExactly(new NodeMessage.End(0));
+        var nothing = new UnsafeBuffer(new byte[0]);
+        for (NodeMessage question : List.of(
+                new NodeMessage.GetExtent(1, "results-1"),
+                new NodeMessage.GetRules(1),
+                new NodeMessage.GetMemory(1),
+                new NodeMessage.Vouch(1, List.of(new Proof(nothing, nothing, nothing))))) {
+            assertThat(answersOf(follower, ledger, question)).singleElement().asString().contains("cannot tell");
+        }
     }
 
     @ParameterizedTest
@@ -256,6 +318,27 @@ class OutsideKeysTest {
 
     private void revoke() {
         scenario.await(scenario.exchange.operator().control(leader, call -> new NodeMessage.Revoke(call, LEAVER)));
+    }
+
+    /** Sends one message on a link of its own. Whatever comes after the first answer is added to the list. */
+    private List<NodeMessage> answersOf(SimReplica replica, Identity key, NodeMessage question) {
+        List<NodeMessage> answers = new ArrayList<>();
+        dialers.add(new Dialer(requireNonNull(platform), replica.member().address(), new Key(key, ""), new Link.Listener() {
+            @Override
+            public void onOpen(Link link) {
+                link.send(NodeMessage.CODEC.encode(question));
+            }
+
+            @Override
+            public void onFrame(Link link, DirectBuffer frame) {
+                answers.add(NodeMessage.CODEC.decode(Writer.copyOf(frame)));
+            }
+
+            @Override
+            public void onClose(Link link, String cause) {}
+        }));
+        scenario.exchange.await("an answer", () -> !answers.isEmpty());
+        return answers;
     }
 
     private String ask(SimReplica replica, Identity key, Function<NodeConnection, CompletableFuture<?>> request) {

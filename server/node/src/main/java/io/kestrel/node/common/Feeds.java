@@ -69,10 +69,10 @@ public final class Feeds {
         }
     }
 
-    public void onGetEnd(CallerSession session, NodeMessage.GetEnd question) {
-
+    public void onGetEnd(CallerSession session, NodeMessage.GetEnd question, KnownRevocations revocations) {
+        boolean serves = !replica.isRecovering() && revocations.areKnownFor(session.link.identity(), platform.nanoTime());
         MessageBuffer buffer = buffers.find(question.stream());
-        session.send(new NodeMessage.End(buffer == null || replica.isRecovering() ? 0 : buffer.lastId()));
+        session.send(new NodeMessage.End(buffer == null || !serves ? 0 : buffer.lastId()));
     }
 
     void onGetExtent(CallerSession session, NodeMessage.GetExtent question) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** One client's link to this node, and what is queued for it. */
 public final class CallerSession {
@@ -55,6 +56,10 @@ public final class CallerSession {
 
     long heardNs;
     boolean watching;
+
+    /** What a watcher was last told of the lead. */
+    NodeMessage.@Nullable Leadership told;
+
     public boolean submitting;
     boolean replicating;
 

@@ -84,11 +84,21 @@ public final class KnownRevocations {
         return !key.isRevocable() || isCurrent(timeNs);
     }
 
-    /** Whether a message that came at this time cannot be served yet. Those that tell or change nothing of the venue always can. */
-    boolean holdsUp(Identity key, NodeMessage message, long arrivedNs) {
-        if (message instanceof NodeMessage.GetRules) {
-            return false;
+    /** Whether a key is sure not to be revoked. A leader that is behind with applying has every revocation in its log. */
+    boolean clears(Link link) {
+        long nowNs = platform.nanoTime();
+        if (!contains(link) && !areKnownFor(link.identity(), nowNs)) {
+            Lag.Horizon led = lag.replica().isLeading() ? horizon() : null;
+            if (led == null || nowNs - led.asOfNs() >= Identity.REVOCATION_DELAY_NS) {
+                return false;
+            }
+            logged = readLog();
         }
+        return !contains(link);
+    }
+
+    /** Whether a message that came at this time cannot be served yet. */
+    boolean holdsUp(Identity key, NodeMessage message, long arrivedNs) {
         // A recovering node refuses subscriptions anyway, and calls and blocks go through a majority.
         return (message instanceof NodeMessage.Control
                         || message instanceof NodeMessage.GetStatus
@@ -116,11 +126,15 @@ public final class KnownRevocations {
         return timeNs - knownNs < Identity.REVOCATION_DELAY_NS;
     }
 
+    private Lag.@Nullable Horizon horizon() {
+        return earlier.areAwaited() ? null : lag.horizon();
+    }
+
     private boolean look(long nowNs) {
         // After a freeze it has yet to try.
         heardNs = nowNs - lookedNs > Identity.REVOCATION_DELAY_NS ? nowNs : heardNs;
         lookedNs = nowNs;
-        Lag.Horizon latest = earlier.areAwaited() ? null : lag.horizon();
+        Lag.Horizon latest = horizon();
         if (latest != null && latest.asOfNs() - heardNs > 0) {
             heardNs = latest.asOfNs();
         }

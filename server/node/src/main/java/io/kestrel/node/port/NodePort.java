@@ -129,11 +129,12 @@ public final class NodePort implements Link.Listener {
         if (oldCallers.refuses(session, message)) {
             return;
         }
-        // The cluster's own work is never held back here. Its subscriptions wait where they are served.
-        boolean passes = session.scope().isInside() && !(message instanceof NodeMessage.GetStatus);
+        // The cluster's own work is never held back here. Its subscriptions wait where they are served, and its questions go to another member.
+        boolean inside = session.scope().isInside();
+        boolean passes = inside && (message instanceof NodeMessage.Subscribe || message instanceof NodeMessage.Call);
         if (passes || !revocations.holdsUp(session.link.identity(), message, arrivedNs)) {
             listener.onMessage(session, message);
-        } else if (!revocations.isAlone()) {
+        } else if (!inside && !revocations.isAlone()) {
             session.holdBack(frame, kept -> handle(session, kept, arrivedNs));
         } else if (message instanceof NodeMessage.Control control) {
             session.send(new NodeMessage.Rejected(control.call(), UNKNOWN));
