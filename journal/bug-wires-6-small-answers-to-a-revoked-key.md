@@ -1,14 +1,30 @@
-# wires-6: a process that missed a revocation answers the key's small questions
+# wires-6: a process that missed a revocation answered the key's small questions
 
-**Partly fixed.** Found on real processes by a model that tested the fix of [D22](bug-d22-cut-off-replica-served-revoked-processes.md).
+**Fixed, except for one question between ledgers.** Found on real processes by a model that tested the fix of [D22](bug-d22-cut-off-replica-served-revoked-processes.md).
 
 **How it showed.** A ledger without order management told a revoked key its secret's tag. A leaderless replica told it the members, the term, its rules and its memory, and told a revoked gateway, ledger or feed where its streams end.
 
-**Cause.** The wait for the revocations covers a list of messages, and not all.
+**Cause.** The wait for the revocations covered a list of messages, and exempted most questions of the cluster's own keys.
 
-**Fix.** A ledger's credentials and a replica's memory now wait too. So `rotate` needs order management to hear from a ledger, as it did for a gateway.
+**Fix.** While a process cannot know that a key is not revoked:
 
-**Left, and not tried.** The rules, the members and term, streams' ends, and vouching. Callers find a leader by the members, gateways choose a follower by the ends, and an upgrade or a recovery reads the rules of a leaderless node.
-None has any of the venue's data.
+| Question | Answer |
+| --- | --- |
+| Credentials, memory, rules or a stream's extent | An outside key waits and is then refused. One of the cluster's own is refused at once, and asks another member |
+| A stream's end | Zero, as from a member that is recovering |
+| Who leads | The node's own name and address, which the caller has just dialled. A link that was told more before is told nothing new, except that the lead has ended |
+| Vouching for a caller | None. Askers used to say which proofs needed a replica that is current, and that choice is deleted. A recovery's key is still checked where it arrives |
 
-**Tests.** `LedgerPortTest`, and `OutsideKeysTest.norItsMemoryOrItsRules`, whose second half is expected to fail.
+A leader that is far behind with applying has every revocation in its log, so it looks there. Otherwise a `halt` could not find it.
+Telling old links "no leader" whenever the lease lapses was not built, since one slow round would close every gateway's link.
+
+A held-back status request of a gateway's, ledger's or feed's key kept a frame that was valid only during its call. That was found by reading, and went with the wait.
+
+**Cost.** A caller whose file names no member that hears a leader cannot learn the new members from the others. While no group at all has a leader, a process without the secret refuses a key after 4 s, in its handshake, where it refused the first request.
+`rotate` and `rules` need order management to hear from a ledger, as they did for a gateway.
+
+**Left.** A ledger without order management still tells a ledger's key how far its copy reaches. Refusing is one line, but both ways of taking that refusal are worse, by reading.
+Taken as silence, an empty ledger believes after 5 s that no other has more, which is [L1](bug-l1-empty-ledger-called-ready.md). Taken as "not yet", a ledger that restarts is not ready until order management is back.
+
+**Tests.** In `OutsideKeysTest`, `norItsMemoryOrItsRules`, `norItsTermOrTheOtherMembers` and `aProcessThatMayBeRevoked...` failed without the fix. `LedgerPortTest` has the ledger's part.
+`SqliteTest.aLedgerPostsEveryGroupsTradesAndAnswersForThem` expects what is left to fail.
