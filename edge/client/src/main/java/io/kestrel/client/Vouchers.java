@@ -33,7 +33,9 @@ public final class Vouchers {
     private static final long PATIENCE_NS = 4_000_000_000L;
     private static final String UNANSWERED = "busy: no replica answers, so this process " + NodeStatus.CANNOT_TELL;
 
-    private record Question(Proof proof, long askedNs, CompletableFuture<DirectBuffer> welcome) {}
+    private static final String LEADERLESS = "busy: no replica hears a leader, so this process " + NodeStatus.CANNOT_TELL;
+
+    private record Question(Proof proof, boolean needsCurrent, long askedNs, CompletableFuture<DirectBuffer> welcome) {}
 
     private static final class Voucher {
         final GroupLink group;
@@ -74,11 +76,15 @@ public final class Vouchers {
         groups.computeIfAbsent(group, absent -> GroupLink.toAll(platform, members, key, new Answers(group)));
     }
 
-    /** Fails with a {@link MalformedException}. */
-    public CompletableFuture<DirectBuffer> ask(Proof proof) {
+    /**
+     * Fails with a {@link MalformedException}.
+     *
+     * @param needsCurrent whether to wait for a replica that knows the revocations, even once all have said that they do not
+     */
+    public CompletableFuture<DirectBuffer> ask(Proof proof, boolean needsCurrent) {
         var welcome = new CompletableFuture<DirectBuffer>();
         loop.execute(() -> {
-            Question question = new Question(proof, platform.nanoTime(), welcome);
+            Question question = new Question(proof, needsCurrent, platform.nanoTime(), welcome);
             waiting.add(question);
             open.add(question);
         });
@@ -117,12 +123,12 @@ public final class Vouchers {
             if (voucher.batch.isEmpty()
                     && !voucher.isResting(nowNs)
                     && !(hasFollower && voucher.group.isLeader(each.getKey()))) {
-                send(each.getKey(), voucher, nowNs);
+                send(each.getKey(), voucher);
             }
         }
     }
 
-    private void send(Link member, Voucher voucher, long nowNs) {
+    private void send(Link member, Voucher voucher) {
         List<Question> batch = new ArrayList<>();
         while (!waiting.isEmpty() && batch.size() < NodeMessage.Vouch.MAX_PROOFS) {
             Question next = waiting.remove();
@@ -132,7 +138,7 @@ public final class Vouchers {
         }
         if (!batch.isEmpty()) {
             voucher.batch = batch;
-            voucher.sentNs = nowNs;
+            voucher.sentNs = platform.nanoTime();
             voucher.group.send(
                     member,
                     new NodeMessage.Vouch(
@@ -158,6 +164,19 @@ public final class Vouchers {
         voucher.batch = List.of();
         voucher.overdue = false;
         voucher.stale = !answer.current();
+        if (voucher.stale) {
+            refuseWhatNoneCanTell();
+        }
+    }
+
+    /** Or a caller who asks for the status would take this process for dead. */
+    private void refuseWhatNoneCanTell() {
+        for (Question question : waiting) {
+            if (!question.needsCurrent
+                    && vouchers.values().stream().allMatch(each -> each.stale && each.batch.isEmpty() && each.sentNs - question.askedNs >= 0)) {
+                question.welcome.completeExceptionally(new MalformedException(LEADERLESS));
+            }
+        }
     }
 
     private final class Answers implements GroupLink.Members {

@@ -94,7 +94,14 @@ public final class NodeKeys implements KeyCheck, Credentials {
         if (welcome.isPresent()) {
             return CompletableFuture.completedFuture(welcome.get());
         }
-        return requireNonNull(vouchers).ask(proof);
+        Identity caller = Proofs.claim(proof).identity();
+        // No revocation binds such a key, so nothing here would wait to learn whether its secret is retired.
+        boolean holdsOtherSecret = !caller.isRevocable()
+                && !Proofs.claim(proof).origin().equals(Identity.origin(caller.scope(), own.tag()));
+        // Other callers are served only once this process has the revocations itself.
+        boolean needsCurrent =
+                node.group().equals(NodeConfig.API) || caller.scope().isOfAccount() || holdsOtherSecret;
+        return requireNonNull(vouchers).ask(proof, needsCurrent);
     }
 
     @Override
