@@ -13,14 +13,16 @@
 | Credentials, memory, rules or a stream's extent | An outside key waits and is then refused. One of the cluster's own is refused at once, and asks another member |
 | A stream's end | Zero, as from a member that is recovering |
 | Who leads | The node's own name and address, which the caller has just dialled. A link that was told more before is told nothing new, except that the lead has ended |
-| Vouching for a caller | None. Askers used to say which proofs needed a replica that is current, and that choice is deleted. A recovery's key is still checked where it arrives |
+| Vouching for a caller | None. A recovery's key is still checked where it arrives |
 
 A leader that is far behind with applying has every revocation in its log, so it looks there. Otherwise a `halt` could not find it.
 Telling old links "no leader" whenever the lease lapses was not built, since one slow round would close every gateway's link.
 
+The first try let every caller wait 4 s for a replica that could vouch. `MonitoringTest` failed, and `status` would have called a running gateway down. Now the asker refuses as soon as every replica has said that it cannot tell. Traders wait as before.
+
 A held-back status request of a gateway's, ledger's or feed's key kept a frame that was valid only during its call. That was found by reading, and went with the wait.
 
-**Cost.** A caller whose file names no member that hears a leader cannot learn the new members from the others. While no group at all has a leader, a process without the secret refuses a key after 4 s, in its handshake, where it refused the first request.
+**Cost.** A caller whose file names no member that hears a leader cannot learn the new members from the others. While no group at all has a leader, a process without the secret refuses a key in its handshake, where it refused the first request. If a replica is frozen too, that takes up to 4 s.
 `rotate` and `rules` need order management to hear from a ledger, as they did for a gateway.
 
 **Left.** A ledger without order management still tells a ledger's key how far its copy reaches. Refusing is one line, but both ways of taking that refusal are worse, by reading.

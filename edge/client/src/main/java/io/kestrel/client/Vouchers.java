@@ -33,7 +33,8 @@ public final class Vouchers {
     private static final long PATIENCE_NS = 4_000_000_000L;
     private static final String UNANSWERED = "busy: no replica answers, so this process " + NodeStatus.CANNOT_TELL;
 
-    private static final String LEADERLESS = "busy: no replica hears a leader, so this process " + NodeStatus.CANNOT_TELL;
+    private static final String LEADERLESS =
+            "busy: no replica hears a leader, so this process " + NodeStatus.CANNOT_TELL;
 
     private record Question(Proof proof, boolean needsCurrent, long askedNs, CompletableFuture<DirectBuffer> welcome) {}
 
@@ -173,7 +174,9 @@ public final class Vouchers {
     private void refuseWhatNoneCanTell() {
         for (Question question : waiting) {
             if (!question.needsCurrent
-                    && vouchers.values().stream().allMatch(each -> each.stale && each.batch.isEmpty() && each.sentNs - question.askedNs >= 0)) {
+                    && vouchers.values().stream()
+                            .allMatch(each ->
+                                    each.stale && each.batch.isEmpty() && each.sentNs - question.askedNs >= 0)) {
                 question.welcome.completeExceptionally(new MalformedException(LEADERLESS));
             }
         }

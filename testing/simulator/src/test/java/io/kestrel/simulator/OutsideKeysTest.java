@@ -169,7 +169,9 @@ class OutsideKeysTest {
 
         assertThat(answersOf(leader, key, watch))
                 .containsExactly(new NodeMessage.Leadership(0, false, List.of(leader.member())));
-        assertThat(((NodeMessage.Leadership) answersOf(leader, Identity.RECOVERY, watch).get(0)).members())
+        assertThat(((NodeMessage.Leadership)
+                                answersOf(leader, Identity.RECOVERY, watch).get(0))
+                        .members())
                 .hasSize(3);
     }
 
@@ -211,7 +213,10 @@ class OutsideKeysTest {
                 new NodeMessage.GetRules(1),
                 new NodeMessage.GetMemory(1),
                 new NodeMessage.Vouch(1, List.of(new Proof(nothing, nothing, nothing))))) {
-            assertThat(answersOf(follower, ledger, question)).singleElement().asString().contains("cannot tell");
+            assertThat(answersOf(follower, ledger, question))
+                    .singleElement()
+                    .asString()
+                    .contains("cannot tell");
         }
     }
 
@@ -323,20 +328,21 @@ class OutsideKeysTest {
     /** Sends one message on a link of its own. Whatever comes after the first answer is added to the list. */
     private List<NodeMessage> answersOf(SimReplica replica, Identity key, NodeMessage question) {
         List<NodeMessage> answers = new ArrayList<>();
-        dialers.add(new Dialer(requireNonNull(platform), replica.member().address(), new Key(key, ""), new Link.Listener() {
-            @Override
-            public void onOpen(Link link) {
-                link.send(NodeMessage.CODEC.encode(question));
-            }
+        dialers.add(new Dialer(
+                requireNonNull(platform), replica.member().address(), new Key(key, ""), new Link.Listener() {
+                    @Override
+                    public void onOpen(Link link) {
+                        link.send(NodeMessage.CODEC.encode(question));
+                    }
 
-            @Override
-            public void onFrame(Link link, DirectBuffer frame) {
-                answers.add(NodeMessage.CODEC.decode(Writer.copyOf(frame)));
-            }
+                    @Override
+                    public void onFrame(Link link, DirectBuffer frame) {
+                        answers.add(NodeMessage.CODEC.decode(Writer.copyOf(frame)));
+                    }
 
-            @Override
-            public void onClose(Link link, String cause) {}
-        }));
+                    @Override
+                    public void onClose(Link link, String cause) {}
+                }));
         scenario.exchange.await("an answer", () -> !answers.isEmpty());
         return answers;
     }

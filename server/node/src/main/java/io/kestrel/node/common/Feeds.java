@@ -70,7 +70,8 @@ public final class Feeds {
     }
 
     public void onGetEnd(CallerSession session, NodeMessage.GetEnd question, KnownRevocations revocations) {
-        boolean serves = !replica.isRecovering() && revocations.areKnownFor(session.link.identity(), platform.nanoTime());
+        boolean serves =
+                !replica.isRecovering() && revocations.areKnownFor(session.link.identity(), platform.nanoTime());
         MessageBuffer buffer = buffers.find(question.stream());
         session.send(new NodeMessage.End(buffer == null || !serves ? 0 : buffer.lastId()));
     }

@@ -26,7 +26,12 @@ public final class Lead {
 
     private NodeMessage.Leadership announced = new NodeMessage.Leadership(0, false, List.of());
 
-    public Lead(ReplicaView replica, Member self, Collection<CallerSession> sessions, KnownRevocations revocations, Listener listener) {
+    public Lead(
+            ReplicaView replica,
+            Member self,
+            Collection<CallerSession> sessions,
+            KnownRevocations revocations,
+            Listener listener) {
         this.replica = replica;
         this.sessions = sessions;
         this.revocations = revocations;
@@ -80,7 +85,9 @@ public final class Lead {
             told = announced;
         } else if (!told.equals(announced)) {
             told = new NodeMessage.Leadership(
-                    told.term(), told.leading() && announced.leading() && told.term() == announced.term(), told.members());
+                    told.term(),
+                    told.leading() && announced.leading() && told.term() == announced.term(),
+                    told.members());
             owed |= announced.leading();
         }
         session.told = told;

@@ -129,7 +129,8 @@ public final class NodePort implements Link.Listener {
         if (oldCallers.refuses(session, message)) {
             return;
         }
-        // The cluster's own work is never held back here. Its subscriptions wait where they are served, and its questions go to another member.
+        // The cluster's own work is never held back here. Its subscriptions wait where they are served, and its
+        // questions go to another member.
         boolean inside = session.scope().isInside();
         boolean passes = inside && (message instanceof NodeMessage.Subscribe || message instanceof NodeMessage.Call);
         if (passes || !revocations.holdsUp(session.link.identity(), message, arrivedNs)) {
