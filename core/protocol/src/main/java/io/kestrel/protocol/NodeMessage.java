@@ -18,9 +18,10 @@ public sealed interface NodeMessage {
      * Asks for a {@link Leadership} now and after every change.
      *
      * @param stranded the caller needs the leader and hears none. Only a node's key is believed
+     * @param steadyMs the caller's monotonic clock, against which even its first batch or block shows how long it has waited
      */
     @Tag(32)
-    record Watch(@Since(2) boolean stranded) implements NodeMessage {}
+    record Watch(@Since(2) boolean stranded, @Since(6) long steadyMs) implements NodeMessage {}
 
     /**
      * A node leads once it has applied all that earlier terms committed. Of two claims, the higher term is right.

@@ -273,8 +273,12 @@ public final class GroupLink {
                 boolean stranded =
                         belongs && missedProbes == LOST_PROBES && listener.needsLeader() && heardNs - probedNs > 0;
                 probedNs = nowNs;
-                send(link, new NodeMessage.Watch(stranded));
+                probe(link, stranded);
             }
+        }
+
+        private void probe(Link link, boolean stranded) {
+            send(link, new NodeMessage.Watch(stranded, Math.floorDiv(platform.nanoTime(), 1_000_000)));
         }
 
         boolean isRefused() {
@@ -290,7 +294,7 @@ public final class GroupLink {
         public void onOpen(Link link) {
             heardNs = platform.nanoTime();
             probedNs = heardNs;
-            send(link, new NodeMessage.Watch(false));
+            probe(link, false);
         }
 
         @Override

@@ -32,8 +32,6 @@ public final class RangeSession extends BaseSession {
     /** The version of the rules that it needs. */
     static final int RULES = 5;
 
-    /** A key has the share of this many accounts at most. Its sessions divide that as they divide its range. */
-    private static final int KEY_WEIGHT = 32;
 
     private static final AccountRange NO_ACCOUNTS = new AccountRange(1, 0, 1);
 
@@ -223,9 +221,7 @@ public final class RangeSession extends BaseSession {
     }
 
     void join(List<OmsGroup> groups) {
-        int keyWeight = Math.min(KEY_WEIGHT, keyRange.size());
-        int weight = (int) Math.max(1, keyWeight * (long) range.size() / keyRange.size());
-        AccountShare share = AccountShare.ofBroker(sessions.platform, sessions.tuning, weight, keyWeight);
+        AccountShare share = AccountShare.ofBroker(sessions.platform, sessions.tuning, range.size(), keyRange.size());
         for (OmsGroup group : groups) {
             boolean isOwn = IntStream.rangeClosed(range.first(), range.last())
                     .anyMatch(account -> sessions.ranges.groupOf(account) == group.number);

@@ -15,8 +15,8 @@ public final class Transit {
     private long heardMs;
     private long periodMs;
 
-    /** Takes a message's reading of that clock, and returns the least time that can have passed since. */
-    public long waitedMs(long sentMs, long nowNs) {
+    /** Takes a message's reading of that clock. */
+    public void onReading(long sentMs, long nowNs) {
         long nowMs = Math.floorDiv(nowNs, 1_000_000);
         periodMs += Math.max(0, Math.min(nowMs - heardMs, MOST_GAP_MS));
         heardMs = nowMs;
@@ -26,6 +26,12 @@ public final class Transit {
             lagMs = Long.MAX_VALUE;
         }
         lagMs = Math.min(lagMs, nowMs - sentMs);
+    }
+
+    /** The same, and returns the least time that can have passed since. */
+    public long waitedMs(long sentMs, long nowNs) {
+        onReading(sentMs, nowNs);
+        long nowMs = Math.floorDiv(nowNs, 1_000_000);
         // Less two, since both clocks are rounded down.
         return Math.max(0, nowMs - sentMs - Math.min(lagMs, formerLagMs) - 2);
     }

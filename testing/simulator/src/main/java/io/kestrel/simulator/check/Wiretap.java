@@ -39,7 +39,7 @@ public final class Wiretap {
     private final Map<OnLink, Long> termOfAttempt = new HashMap<>();
     private final Map<OnLink, Reading> readings = new HashMap<>();
     private final Map<String, SimHost> leaders = new HashMap<>();
-    private final Map<SimLink, Queue<Long>> blocksSentNs = new HashMap<>();
+    private final Map<SimLink, Queue<Long>> readingsSentNs = new HashMap<>();
 
     /** What a slow turn sends arrives before that turn ends, which no real network does. Later blocks seem slower by as much. */
     private final Map<SimLink, Long> earliestArrivalsNs = new HashMap<>();
@@ -89,17 +89,26 @@ public final class Wiretap {
 
     /** The sender's time runs on while a block is on its way. */
     private void onArrival(SimLink link, DirectBuffer frame) {
-        if (groups.containsKey(link.local())
+        if (groups.containsKey(link.local()) && Codec.isOfKind(frame, NodeMessage.Watch.class)) {
+            waitedNs(link);
+        } else if (groups.containsKey(link.local())
                 && Codec.isOfKind(frame, NodeMessage.Append.class)
                 && NodeMessage.CODEC.decode(frame) instanceof NodeMessage.Append append) {
             if (append.leastTimeMs() > 0) {
-                long sentNs = requireNonNull(blocksSentNs.get(link.peer())).remove();
-                long waitedNs = link.local().seenNs() - sentNs;
-                long earlyNs = earliestArrivalsNs.merge(link, Math.min(0, waitedNs), Math::min);
-                long timeMs = append.leastTimeMs() + (waitedNs - earlyNs) / World.MILLIS;
+                long timeMs = append.leastTimeMs() + waitedNs(link) / World.MILLIS;
                 stream(append.stream()).seeSendersTime(append.block(), credibleTimeMs(link.remote(), timeMs));
             }
         }
+    }
+
+    /** Call it once for each arrival with a reading of the sender's steady clock. */
+    private long waitedNs(SimLink link) {
+        long waitedNs = link.local().seenNs() - requireNonNull(readingsSentNs.get(link.peer())).remove();
+        return waitedNs - earliestArrivalsNs.merge(link, Math.min(0, waitedNs), Math::min);
+    }
+
+    private void onReadingSent(SimLink link) {
+        readingsSentNs.computeIfAbsent(link, first -> new ArrayDeque<>()).add(link.local().seenNs());
     }
 
     /** While all clocks are right, a sender can think another group's time ahead by no more than the run has lasted. */
@@ -120,10 +129,10 @@ public final class Wiretap {
             stream(append.stream()).see(sender, append.block());
             stream(append.stream()).seeSendersTime(append.block(), credibleTimeMs(link.local(), append.leastTimeMs()));
             if (append.leastTimeMs() > 0) {
-                blocksSentNs
-                        .computeIfAbsent(link, first -> new ArrayDeque<>())
-                        .add(link.local().seenNs());
+                onReadingSent(link);
             }
+        } else if (message instanceof NodeMessage.Watch) {
+            onReadingSent(link);
         } else if (message instanceof NodeMessage.Tail tail) {
             stream(tail.stream()).see(sender, tail.tail());
             Long term = termOfAttempt.get(new OnLink(link, tail.stream(), tail.attempt()));

@@ -18,6 +18,9 @@ public final class AccountShare {
     /** About what the reports of a request take: its answer, and the end of an order. */
     private static final long REPORT_BYTES_PER_REQUEST = 64;
 
+    /** A broker's key has the share of at most this many accounts. */
+    private static final int MOST_KEY_WEIGHT = 32;
+
     /** With the longest client order ID. */
     private static final int MOST_WEIGHT_OF_A_REQUEST = 3;
 
@@ -69,7 +72,9 @@ public final class AccountShare {
      * The share of so many of its key's accounts, for one session of a broker. It starts with no requests saved up, so moving earns none.
      * It gets fewer requests if the key would otherwise fill the room for reports sooner than one account fills the usual part.
      */
-    public static AccountShare ofBroker(Platform platform, Tuning tuning, int weight, int keyWeight) {
+    public static AccountShare ofBroker(Platform platform, Tuning tuning, int accounts, int keysAccounts) {
+        int keyWeight = Math.min(MOST_KEY_WEIGHT, keysAccounts);
+        int weight = (int) Math.max(1, keyWeight * (long) accounts / keysAccounts);
         double keysBytes = (RETENTION_PARTS - 1.0) / RETENTION_PARTS * keyWeight * tuning.reportRetentionBytes();
         AccountShare share = new AccountShare(
                 platform, tuning.reportRetentionBytes(), weight, Math.max(1, keysBytes / tuning.mostReportBytes()));

@@ -22,6 +22,7 @@ import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -184,6 +185,26 @@ class SubmitterTest {
         assertThat(Tuning.DEFAULT.mostReportBytes() / (64 * broker.applied))
                 .as("seconds of reports")
                 .isBetween(850L, 1_000L);
+    }
+
+    @Test
+    void soDoesOneWhoseAccountsAreDividedUnevenly() {
+        for (int session = 0; session < 16; session++) {
+            int accounts = session == 0 ? 985 : 1;
+            new Trader(
+                    session == 0 ? 200_000 : 10_000,
+                    AccountShare.ofBroker(requireNonNull(gateway), Tuning.DEFAULT, accounts, 1_000));
+        }
+
+        trade(2);
+
+        long perSecond = traders.stream().mapToLong(trader -> trader.applied).sum() / 2;
+        KnownBug.expectFailure(
+                "D4",
+                "seconds of reports",
+                () -> assertThat(Tuning.DEFAULT.mostReportBytes() / (64 * perSecond))
+                        .as("seconds of reports")
+                        .isGreaterThan(850L));
     }
 
     @Test
