@@ -1,6 +1,6 @@
 # heart-3: a deadline grew by a step of the clocks
 
-**Fixed, but for a link that has just opened.** Found on real processes by a model that tested the core.
+Found on real processes by a model that tested the core.
 
 **How it showed.** All clocks were set back by 60 s. Ten seconds later a broker sent an order with 1 s to live, which traded after 6 s. After a step forward, it was refused as `expired` at once.
 
@@ -33,7 +33,8 @@ A deadline in Unix time is moved too if it is in flight, and the record of reque
 
 The firm's SendingTimes would have been a cheaper witness, but one wrong clock must refuse no order. It costs about 6 bytes in each confirmation and 7 in each stored request that is unanswered.
 
-**What is left.** On a link that has just opened, no earlier message shows how long the first ones waited, so they count as prompt.
+**Fourth fix.** No earlier batch showed how long a link's first ones had waited, as after each change of leader, so they counted as prompt. The probes on every link now carry the sender's monotonic clock too, and one is answered before any batch is sent.
+Each is about 6 bytes longer. The wait is still understated by the delay of the quickest reading, as the manual says of traders' clocks.
 
 **Tests.** `BrokerSessionsTest.soDoesOneThatIsSentRightAfterAStepBack`, which was expected to fail. In the simulator's `DeadlinesTest`, `aStepBackThatTheGatewayHasMissedLengthensNoDeadline` let 998 late orders rest
-without the leader's part and 969 without the gateway's, and `norDoesOneOfMatchingThatOrderManagementHasMissed` fails without matching's. The third fix has `StepsBackTest` and two tests in `TraderPortTest`, which replace two of `FixSessionTest` that had no members.
+without the leader's part and 969 without the gateway's, and `norDoesOneOfMatchingThatOrderManagementHasMissed` fails without matching's. The third fix has `StepsBackTest` and two tests in `TraderPortTest`, which replace two of `FixSessionTest` that had no members. `FirstBatchTest` fails without the fourth.

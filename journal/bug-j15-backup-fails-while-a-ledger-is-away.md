@@ -13,7 +13,7 @@ Listed as a cost by the model that fixed [L30](bug-l30-backup-ignores-a-silent-l
 | Store it with the gap | A ledger can come back with more rows, from an old disk or `restore --record-only`. One that was down meanwhile would not know. So it is kept in memory, and dropped whenever a ledger appears |
 | Have a backup tell the ledgers | The first backup after a restore would still need them all |
 
-If the remaining ledgers have restarted since the other went away, nobody knows what it has, and the command fails as the manual says.
+If the remaining ledgers have restarted since the other went away, nobody knows what it has, and the command fails as the manual says. That breaks no promise: the manual of 0.5.0 required every ledger whenever the record had a gap. Succeeding would be L30 again.
 
 **Cost.** A ledger with a gap reads its list of gaps every 2 s. Rows that a stopped ledger is given from an older backup are in new backups only once it can be read.
 

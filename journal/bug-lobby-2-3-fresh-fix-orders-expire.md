@@ -21,3 +21,4 @@ With SendingTimes in whole seconds and a deadline of 500 ms, those late in each 
 **Tests.** `WaitsTest`: the two that end in `APause`, and the three with `AFullSocket`.
 
 **Cost.** After a full socket, nothing tells a clock that was just set back from messages that are old. They count as old until the next TestRequest, which is sent about once a second, has been answered.
+That breaks no promise. The manual has always said that a trader's clock which is set back makes its orders late until the next logon, and this ends sooner. `afterAFullSocketAClockThatIsSetBack...` shows that it ends.

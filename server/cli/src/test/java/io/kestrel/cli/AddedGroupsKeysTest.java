@@ -1,5 +1,10 @@
 package io.kestrel.cli;
 
+import java.time.Duration;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.client.TraderOptions;
+import io.kestrel.client.TraderListener;
+import io.kestrel.client.Trader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AddedGroupsKeysTest {
+    private static final String LISTING = "add-instrument --instrument 9 --symbol EARLY --base 1 --quote 2 --tick 1 --lot 1 --matching-group 2";
+
     @Test
     void aGroupThatIsNotSetUpIssuesNoKeyToARevokedAdmin(@TempDir Path dir) throws IOException {
         try (TestCluster local = new TestCluster(dir).up("--replicas 1")) {
@@ -36,8 +43,7 @@ class AddedGroupsKeysTest {
                         .isInstanceOf(KestrelException.class)
                         .hasMessageContaining("key is revoked");
 
-                local.ok(
-                        "add-instrument --instrument 9 --symbol EARLY --base 1 --quote 2 --tick 1 --lot 1 --matching-group 2");
+                local.ok(LISTING);
                 assertThat(Await.until(
                                 TestCluster.PATIENCE,
                                 () -> !grown.node("matching-2-a")
@@ -48,6 +54,38 @@ class AddedGroupsKeysTest {
                 for (int attempt = 0; attempt < 10; attempt++) {
                     assertThatThrownBy(() -> askForAKey(grown, "gone")).hasMessageContaining("key is revoked");
                 }
+            }
+        }
+    }
+
+    @Test
+    void norIfItsFirstOrderComesWhileTheFirstGroupIsAway(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1 --oms-groups 2")) {
+            local.ok("revoke admin gone --serial 1");
+            local.ok("deposit --account 2 --asset 2 --amount 100 --id funds");
+            try (Cluster cluster = local.open()) {
+                Growth.describe(cluster, "matching", List.of(), 0, 0);
+            }
+            local.ok("stop oms-2-a");
+            local.ok("start oms-2-a");
+            local.ok(LISTING);
+
+            try (Cluster grown = local.open();
+                    Trader trader = Trader.connect(
+                            grown.config().gatewayAddresses(),
+                            grown.tradeKey(2),
+                            Tls.NONE,
+                            TraderOptions.DEFAULT.withoutDeadline(),
+                            new TraderListener() {})) {
+                var order = trader.buy(9, 5, 1, TimeInForce.IOC);
+                local.ok("stop oms-1-a");
+                local.ok("format matching-2-a");
+                local.ok("start matching-2-a");
+                Await.until(Duration.ofSeconds(5), order::isDone);
+                local.ok("start oms-1-a");
+
+                assertThat(order).succeedsWithin(TestCluster.PATIENCE).matches(Trader.Answer::isAccepted);
+                assertThatThrownBy(() -> askForAKey(grown, "gone")).hasMessageContaining("key is revoked");
             }
         }
     }

@@ -61,6 +61,15 @@ public final class EarlierRevocations {
                 .toList();
     }
 
+    /** Whether a leader must take no input yet. A matching group's first input is its proof that it has them all. */
+    public boolean barInput(MachineAdapter adapter) {
+        RevokedKeys asking = list;
+        return asking != null
+                && !setUp
+                && adapter.inputs().isEmpty()
+                && (!asking.isKnown() || !lacking(asking, adapter).isEmpty());
+    }
+
     boolean areAwaited() {
         RevokedKeys asking = list;
         return asking != null && !asking.isKnown() && !setUp;
