@@ -21,7 +21,11 @@ public sealed interface NodeMessage {
      * @param steadyMs the caller's monotonic clock, against which even its first batch or block shows how long it has waited
      */
     @Tag(32)
-    record Watch(@Since(2) boolean stranded, @Since(6) long steadyMs) implements NodeMessage {}
+    record Watch(@Since(2) boolean stranded, @Since(6) long steadyMs) implements NodeMessage {
+        public Watch(boolean stranded) {
+            this(stranded, 0);
+        }
+    }
 
     /**
      * A node leads once it has applied all that earlier terms committed. Of two claims, the higher term is right.

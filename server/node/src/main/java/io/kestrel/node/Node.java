@@ -36,6 +36,7 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Scope;
 import io.kestrel.platform.Scratchpad;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeMessage;
@@ -354,7 +355,11 @@ public final class Node {
             } else if (message instanceof NodeMessage.Append append) {
                 requests.onAppend(session, append);
             } else if (message instanceof NodeMessage.Fence fence) {
-                requests.onFence(session, fence);
+                if (session.scope() == Scope.NODE && revocations.earlier.barInput(adapter)) {
+                    session.send(new NodeMessage.Refused(fence.stream(), fence.attempt(), NodeMessage.Refusal.NOT_LEADER));
+                } else {
+                    requests.onFence(session, fence);
+                }
             } else if (message instanceof NodeMessage.Call call) {
                 if (lateCopies.admits(session, call)) {
                     requests.onCall(session, call);
@@ -383,6 +388,9 @@ public final class Node {
                 feeds.onGetEnd(session, question, revocations);
             } else if (message instanceof NodeMessage.Watch watch) {
                 detour.onWatch(session.link.identity(), watch.stranded());
+                if (watch.steadyMs() != 0) {
+                    session.transit.onReading(watch.steadyMs(), platform.nanoTime());
+                }
                 lateCopies.onWatch(session);
                 lead.onWatch(session);
             } else if (message instanceof NodeMessage.Vouch request) {
