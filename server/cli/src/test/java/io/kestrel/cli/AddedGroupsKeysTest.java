@@ -1,15 +1,13 @@
 package io.kestrel.cli;
 
-import java.time.Duration;
-import io.kestrel.protocol.TimeInForce;
-import io.kestrel.client.TraderOptions;
-import io.kestrel.client.TraderListener;
-import io.kestrel.client.Trader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.Trader;
+import io.kestrel.client.TraderListener;
+import io.kestrel.client.TraderOptions;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.growth.Growth;
@@ -17,14 +15,17 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.TimeInForce;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AddedGroupsKeysTest {
-    private static final String LISTING = "add-instrument --instrument 9 --symbol EARLY --base 1 --quote 2 --tick 1 --lot 1 --matching-group 2";
+    private static final String LISTING =
+            "add-instrument --instrument 9 --symbol EARLY --base 1 --quote 2 --tick 1 --lot 1 --matching-group 2";
 
     @Test
     void aGroupThatIsNotSetUpIssuesNoKeyToARevokedAdmin(@TempDir Path dir) throws IOException {

@@ -356,7 +356,8 @@ public final class Node {
                 requests.onAppend(session, append);
             } else if (message instanceof NodeMessage.Fence fence) {
                 if (session.scope() == Scope.NODE && revocations.earlier.barInput(adapter)) {
-                    session.send(new NodeMessage.Refused(fence.stream(), fence.attempt(), NodeMessage.Refusal.NOT_LEADER));
+                    session.send(
+                            new NodeMessage.Refused(fence.stream(), fence.attempt(), NodeMessage.Refusal.NOT_LEADER));
                 } else {
                     requests.onFence(session, fence);
                 }

@@ -103,12 +103,15 @@ public final class Wiretap {
 
     /** Call it once for each arrival with a reading of the sender's steady clock. */
     private long waitedNs(SimLink link) {
-        long waitedNs = link.local().seenNs() - requireNonNull(readingsSentNs.get(link.peer())).remove();
+        long waitedNs = link.local().seenNs()
+                - requireNonNull(readingsSentNs.get(link.peer())).remove();
         return waitedNs - earliestArrivalsNs.merge(link, Math.min(0, waitedNs), Math::min);
     }
 
     private void onReadingSent(SimLink link) {
-        readingsSentNs.computeIfAbsent(link, first -> new ArrayDeque<>()).add(link.local().seenNs());
+        readingsSentNs
+                .computeIfAbsent(link, first -> new ArrayDeque<>())
+                .add(link.local().seenNs());
     }
 
     /** While all clocks are right, a sender can think another group's time ahead by no more than the run has lasted. */
