@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -48,9 +49,15 @@ public final class Maintenance {
         if (!cluster.config().replicatedGroups().contains(group)) {
             throw new IllegalArgumentException("the cluster has no replicated group named " + group);
         }
-        return Await.value(
-                        HANDOVER, () -> unlessRefused(cluster.status(), group).leader(group))
-                .orElseThrow(() -> new KestrelException("no leader of " + group + " answered; see kestrel status"));
+        return Await.value(HANDOVER, () -> presentLeaderOf(group)).orElseThrow(() -> noLeaderOf(group));
+    }
+
+    private Optional<NodeState> presentLeaderOf(String group) throws IOException {
+        return unlessRefused(cluster.status(), group).leader(group);
+    }
+
+    private static KestrelException noLeaderOf(String group) {
+        return new KestrelException("no leader of " + group + " answered; see kestrel status");
     }
 
     /** That under which a published stream's sender now leads. */
@@ -213,13 +220,10 @@ public final class Maintenance {
         NodeProcess process = cluster.process(name);
         NodeConfig node = process.node();
         boolean runsHere = process.isRunning();
-        long committed = node.isReplica()
-                ? requireNonNull(leaderOf(node.group()).replica()).commitIndex()
-                : 0;
-        boolean ready = Await.until(timeout, () -> {
-            if (runsHere && !process.isRunning()) {
-                throw process.exited();
-            }
+        long startNs = System.nanoTime();
+        long committed = node.isReplica() ? awaitCommitIndex(process, runsHere, timeout) : 0;
+        boolean ready = Await.until(timeout.minusNanos(System.nanoTime() - startNs), () -> {
+            requireStillRunning(process, runsHere);
             if (node.isKeeper()) {
                 NodeStatus keeper = stateOf(name).replica();
                 return keeper != null && keeper.waitingFor().isEmpty();
@@ -234,6 +238,22 @@ public final class Maintenance {
         if (!ready) {
             throw new KestrelException(
                     "after " + timeout.toSeconds() + " s, " + stateOf(name).summary());
+        }
+    }
+
+    private long awaitCommitIndex(NodeProcess member, boolean ran, Duration timeout) throws IOException {
+        String group = member.node().group();
+        NodeState leader = Await.value(timeout, () -> {
+                    requireStillRunning(member, ran);
+                    return presentLeaderOf(group);
+                })
+                .orElseThrow(() -> noLeaderOf(group));
+        return requireNonNull(leader.replica()).commitIndex();
+    }
+
+    private static void requireStillRunning(NodeProcess process, boolean ran) throws IOException {
+        if (ran && !process.isRunning()) {
+            throw process.exited();
         }
     }
 
