@@ -38,7 +38,7 @@ enum PlantedBug {
             "request.number != getLong(accountAddress, Accounts.LAST_REQUEST) + 1",
             "(request.number - getLong(accountAddress, Accounts.LAST_REQUEST)) >>> 1 != 0"),
     PRICE_IMPROVEMENT_NOT_RETURNED("oms/funds/Settlement", "pay(-postings.units(Postings.PAYMENT)", "pay(freed"),
-    TRADE_BEFORE_ITS_RESULT("stream/publish/Publisher", "!gate.lets(block)", "false"),
+    TRADE_BEFORE_ITS_RESULT("stream/publish/Publisher", "gate.bytesLet(block)", "block.messages().capacity()"),
     RELAYED_RESULT_COUNTS_AS_COMMITTED(
             "stream/serve/Feed",
             "Held(request.subscription(), toldHeldId)",

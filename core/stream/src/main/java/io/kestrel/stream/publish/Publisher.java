@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +46,10 @@ public final class Publisher {
     private static final long LONG_AT_GATE_NS = 1_000_000_000;
     private static final long NOTABLE_REFILL = 100_000;
 
-    /** Says whether the next block may go yet. */
+    /** Says how many bytes of the next block's first messages may go yet. */
     @FunctionalInterface
     public interface Gate {
-        boolean lets(Block block);
+        int bytesLet(Block block);
     }
 
     private record Sent(long lastId, int bytes) {}
@@ -59,7 +60,7 @@ public final class Publisher {
     private final String destination;
     private final Proposer proposer;
     private final TrimMargin margin;
-    private Gate gate = block -> true;
+    private Gate gate = block -> block.messages().capacity();
     private IntSupplier rules = () -> 0;
     private SendersTime time = SendersTime.NONE;
     private @Nullable Epoch epoch;
@@ -271,15 +272,20 @@ public final class Publisher {
 
         private @Nullable Block next(Cursor from) {
             Block block = atGate != null ? atGate : from.next(Long.MAX_VALUE, BLOCK_BYTES);
-            if (block != null && !gate.lets(block)) {
-                if (atGate == null) {
-                    atGate = block.copy();
-                    gatedNs = platform.nanoTime();
-                }
+            int bytes = block == null ? 0 : gate.bytesLet(block);
+            if (block == null || bytes == block.messages().capacity()) {
+                atGate = null;
+                return block;
+            }
+            if (atGate != null && bytes == 0) {
                 return null;
             }
-            atGate = null;
-            return block;
+            DirectBuffer kept = (atGate != null ? atGate : block.copy()).messages();
+            DirectBuffer first = new UnsafeBuffer(kept, 0, bytes);
+            Block passed = Block.of(block.after(), (int) Block.countIn(first), first);
+            atGate = new Block(passed.last(), block.last(), new UnsafeBuffer(kept, bytes, kept.capacity() - bytes));
+            gatedNs = platform.nanoTime();
+            return bytes == 0 ? null : passed;
         }
 
         private void send(Block block, long nowNs) {

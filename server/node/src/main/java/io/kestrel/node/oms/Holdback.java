@@ -15,15 +15,17 @@ import java.util.List;
  */
 record Holdback(List<ResultIntake> intakes) implements Publisher.Gate {
     @Override
-    public boolean lets(Block trades) {
+    public int bytesLet(Block trades) {
+        int bytes = 0;
         Trade trade = new Trade();
         Reader message = new Reader();
         for (Reader messages = new Reader().wrap(trades.messages()); messages.nextMessage(message); ) {
             if (trade.read(message).matchingGroup > intakes.size()
                     || trade.resultId > intakes.get(trade.matchingGroup - 1).heldId()) {
-                return false;
+                break;
             }
+            bytes += 1 + (trades.messages().getByte(bytes) & 0xFF);
         }
-        return true;
+        return bytes;
     }
 }

@@ -132,6 +132,16 @@ public class SlowLinksTest {
         return handovers;
     }
 
+    /** Order management settles results before the bus has committed them, so trades queue behind their results. */
+    @Test
+    void aTradeDoesNotWaitForTheResultsOfLaterOnes() {
+        SlowLinks links = open(new World(1), new ExchangeSize(3, 1, 1, 1, TUNING));
+        links.delay("bus", "bus", () -> 20 * MILLIS);
+        TradeWaits.keepTrading(links.exchange(), SECONDS);
+
+        requirePromptTrades(links);
+    }
+
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("slowLinkSeeds", 40));
     }
@@ -139,6 +149,7 @@ public class SlowLinksTest {
     /** A failover leaves a backlog, which must not last. */
     @ParameterizedTest
     @MethodSource("seeds")
+    @ValueSource(longs = 91)
     void randomDelaysBeforeAndAfterAFailover(long seed) {
         World world = new World(seed);
         int[] groups = world.random().ints(3, 1, 3).toArray();
