@@ -154,6 +154,37 @@ class WallClockTest {
         assertDates(scenario, 0);
     }
 
+    /** It first saw the log's last entry at its start, so the log's time is behind by that entry's age. */
+    @Test
+    void aMemberThatRestartedInAQuietTimeKeepsWhatAllClocksGave() {
+        var scenario = new Scenario(3);
+        SimReplica old = scenario.awaitLeader("oms-1");
+        SimReplica slow = scenario.peersOf(old).get(0);
+        // Sessions would keep the log busy.
+        scenario.world.hosts().stream().filter(host -> host.name().startsWith("gateway")).forEach(SimHost::crash);
+        slow.host().jumpWallClock(-5_000);
+        scenario.waitSeconds(25);
+        for (SimReplica follower : scenario.peersOf(old)) {
+            follower.host().crash();
+            follower.host().start();
+            scenario.waitSeconds(1);
+        }
+        slow.host().pause();
+        old.host().crash();
+        scenario.waitSeconds(4);
+        slow.host().resume();
+        scenario.awaitLeader("oms-1");
+        int changes = changeTimes(scenario).size();
+        long fromMs = scenario.exchange.operator().host().epochMillis() - 100;
+
+        scenario.exchange.topUp();
+        scenario.waitSeconds(2);
+
+        assertThat(changeTimes(scenario).stream().skip(changes))
+                .isNotEmpty()
+                .allSatisfy(timeMs -> assertThat(timeMs).isGreaterThan(fromMs));
+    }
+
     @Test
     void aSmallCorrectionPutsNoTimesOutOfOrder() {
         var scenario = new Scenario(3);

@@ -45,6 +45,9 @@ final class GroupClock {
     /** Whether that is later news than the log's last entry. */
     private boolean agreedSinceEntry;
 
+    /** An offset that no missing clock could have changed, since the log's last entry. That entry may have been old when it was first seen. */
+    private OptionalLong sureOffsetMs = OptionalLong.empty();
+
     private @Nullable Reading reminder;
 
     /** The log's last entry, and when this node first saw it. */
@@ -129,7 +132,7 @@ final class GroupClock {
         return own == null || sortedOffsetsMs().size() < history.membership.majority() ? 0 : own.offsetMs - offsetMs;
     }
 
-    /** The clocks that could be the middle one are told apart by the log's time. While most clocks are unknown, that runs on alone, or a time that was agreed since. */
+    /** The clocks that could be the middle one are told apart by a time that was sure, or else by the log's. While most clocks are unknown, the log's runs on alone, or a time that was agreed since. */
     private void agree(long nowMs) {
         noticeEntries(nowMs);
         readings.values().removeIf(reading -> nowMs - reading.takenMs > FORGET_AFTER_MS);
@@ -140,12 +143,14 @@ final class GroupClock {
             offsetMs = agreedSinceEntry ? offsetMs : logOffsetMs;
             return;
         }
-        long likelyMs = raisedToReminder(logOffsetMs, nowMs);
+        long likelyMs = raisedToReminder(sureOffsetMs.orElse(logOffsetMs), nowMs);
         // Each clock that is unknown may lie on either side.
         int spare = offsetsMs.size() - 1 - history.membership.current().size() / 2;
-        offsetMs = Collections.min(
-                offsetsMs.subList(spare, offsetsMs.size() - spare),
-                Comparator.comparingLong(candidateMs -> Math.abs(candidateMs - likelyMs)));
+        List<Long> middleMs = offsetsMs.subList(spare, offsetsMs.size() - spare);
+        offsetMs = Collections.min(middleMs, Comparator.comparingLong(candidateMs -> Math.abs(candidateMs - likelyMs)));
+        if (spare > 0 && Collections.max(middleMs) - Collections.min(middleMs) <= TOLERANCE_MS) {
+            sureOffsetMs = OptionalLong.of(offsetMs);
+        }
         agreedOffsetMs = OptionalLong.of(offsetMs);
         agreedSinceEntry = true;
     }
@@ -178,6 +183,7 @@ final class GroupClock {
             seenIndex = history.log.lastIndex();
             seenMs = nowMs;
             agreedSinceEntry = false;
+            sureOffsetMs = OptionalLong.empty();
         }
     }
 
