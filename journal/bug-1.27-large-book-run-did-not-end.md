@@ -16,3 +16,6 @@ Nothing hung. Of 34.55 million requests, 3.7 to 4.0 million had been refused and
 **The check.** On 3 cores, with no fault, a tape of 3 s and two accounts took 3.2 s. With `open_orders` at 50,000 it had 45,856 refusals and took 27.2 s. With the capacity lifted it took 3.1 s.
 
 **Not shown.** The large runs were cut off, so their answers were not checked, and their kind of refusal is inferred from the capacity. The original run's options were not kept, so these only follow its description.
+
+**Test.** `SharesTest.aBookThatOutgrowsItsCapacityBesideADeadFollower...` has that run in small, in the simulator. Of 20,000 orders, exactly the account's share of 5,000 rest and the others are refused.
+All are answered within the 11 s that the limit implies, and a bystander within 100 ms. It needed no fix to pass.

@@ -161,7 +161,9 @@ class WallClockTest {
         SimReplica old = scenario.awaitLeader("oms-1");
         SimReplica slow = scenario.peersOf(old).get(0);
         // Sessions would keep the log busy.
-        scenario.world.hosts().stream().filter(host -> host.name().startsWith("gateway")).forEach(SimHost::crash);
+        scenario.world.hosts().stream()
+                .filter(host -> host.name().startsWith("gateway"))
+                .forEach(SimHost::crash);
         slow.host().jumpWallClock(-5_000);
         scenario.waitSeconds(25);
         for (SimReplica follower : scenario.peersOf(old)) {

@@ -37,6 +37,17 @@ class DeadlinesTest {
     })
     void wrongClocksNeitherRefuseATimelyOrderNorLetALateOneIn(String where, long aheadMs) {
         hostsOf(where).forEach(host -> host.jumpWallClock(aheadMs));
+        assertThatOnlyTimelyOrdersRest();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"desk", "watched", "oms-1", "matching-1"})
+    void norDoSlowProcessors(String where) {
+        hostsOf(where).forEach(host -> host.setStepNs(200 * World.MICROS));
+        assertThatOnlyTimelyOrdersRest();
+    }
+
+    private void assertThatOnlyTimelyOrdersRest() {
         floor.world.runFor(2 * World.SECONDS);
         // Order management learns matching's time from a receipt.
         rest(floor.logOn(FIRST_ACCOUNT + 1, OTHER));

@@ -11,6 +11,7 @@ import io.kestrel.platform.Address;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NodeMessage;
@@ -26,6 +27,7 @@ import io.kestrel.simulator.greedy.Greed;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,32 @@ class SharesTest {
 
         // It offered 40,000 a second.
         assertThat(venueOf(floor).lastReportId()).isBetween(10_000L, 30_000L);
+    }
+
+    @Test
+    void aBookThatOutgrowsItsCapacityBesideADeadFollowerIsAnsweredAtThePaceOfRefusals() {
+        TradingFloor floor = new TradingFloor();
+        floor.change(1, new OmsChange.SetCapacity(Capacity.OPEN_ORDERS, 8_000, false));
+        Seat bystander = floor.logOn(BYSTANDER, WATCHED);
+        Seat greedy = floor.logOn(GREEDY, WATCHED);
+        Group oms = floor.exchange.group("oms-1");
+        SimHost follower = oms.others(floor.exchange.awaitLeader(oms)).get(0).host();
+
+        greedy.order(20_000, true, GTC);
+        follower.crash();
+        floor.world.runFor(5 * World.SECONDS);
+        bystander.order(1, true, GTC);
+        floor.world.runFor(100 * World.MILLIS);
+        assertThat(bystander.answers).containsExactly(Outcome.ACCEPTED);
+        assertThat(greedy.answers.size()).isLessThan(greedy.sent);
+
+        // Of 15,000 refusals, 5,000 go at once and the rest at 1,000 a second.
+        floor.world.runFor(6 * World.SECONDS);
+        assertThat(greedy.answers.size()).isEqualTo(greedy.sent);
+        assertThat(Collections.frequency(greedy.answers, Outcome.ACCEPTED)).isEqualTo(5_000);
+        assertThat(Collections.frequency(greedy.answers, Outcome.TOO_MANY_ORDERS))
+                .isEqualTo(15_000);
+        assertThat(greedy.disconnects).isEmpty();
     }
 
     /** If all disks get room together, a follower that sees it first may take over. */
