@@ -1,6 +1,6 @@
 # wires-6: a process that missed a revocation answered the key's small questions
 
-**Fixed, except for one question between ledgers.** Found on real processes by a model that tested the fix of [D22](bug-d22-cut-off-replica-served-revoked-processes.md).
+**Fixed, except for vouching and one question between ledgers.** Found on real processes by a model that tested the fix of [D22](bug-d22-cut-off-replica-served-revoked-processes.md).
 
 **How it showed.** A ledger without order management told a revoked key its secret's tag. A leaderless replica told it the members, the term, its rules and its memory, and told a revoked gateway, ledger or feed where its streams end.
 
@@ -13,20 +13,22 @@
 | Credentials, memory, rules or a stream's extent | An outside key waits and is then refused. One of the cluster's own is refused at once, and asks another member |
 | A stream's end | Zero, as from a member that is recovering |
 | Who leads | The node's own name and address, which the caller has just dialled. A link that was told more before is told nothing new, except that the lead has ended |
-| Vouching for a caller | None. A recovery's key is still checked where it arrives |
 
 A leader that is far behind with applying has every revocation in its log, so it looks there. Otherwise a `halt` could not find it.
 Telling old links "no leader" whenever the lease lapses was not built, since one slow round would close every gateway's link.
 
-The first try let every caller wait 4 s for a replica that could vouch. `MonitoringTest` failed, and `status` would have called a running gateway down. Now the asker refuses as soon as every replica has said that it cannot tell. Traders wait as before.
-
 A held-back status request of a gateway's, ledger's or feed's key kept a frame that was valid only during its call. That was found by reading, and went with the wait.
 
-**Cost.** A caller whose file names no member that hears a leader cannot learn the new members from the others. While no group at all has a leader, a process without the secret refuses a key in its handshake, where it refused the first request. If a replica is frozen too, that takes up to 4 s.
+**Cost.** A caller whose file names no member that hears a leader cannot learn the new members from the others.
 `rotate` and `rules` need order management to hear from a ledger, as they did for a gateway.
 
-**Left.** A ledger without order management still tells a ledger's key how far its copy reaches. Refusing is one line, but both ways of taking that refusal are worse, by reading.
+**Vouching was refused too, and that was undone** (4406ca04 and 77236ae4). With no leader anywhere, a process without the secret could then finish no handshake. A model that tested the change showed two bugs on real processes:
+
+- wedge-1: `restart --key-file` took a running ledger for a silent one, and stopped the only copy. The second commit made the refusal prompt, after `MonitoringTest` had failed for the same cause.
+- wedge-2: ledgers could not ask each other how far they reach, so an empty one believed that it had caught up.
+
+**Also left.** A ledger without order management still tells a ledger's key how far its copy reaches. Refusing is one line, but both ways of taking that refusal are worse, by reading.
 Taken as silence, an empty ledger believes after 5 s that no other has more, which is [L1](bug-l1-empty-ledger-called-ready.md). Taken as "not yet", a ledger that restarts is not ready until order management is back.
 
 **Tests.** In `OutsideKeysTest`, `norItsMemoryOrItsRules`, `norItsTermOrTheOtherMembers` and `aProcessThatMayBeRevoked...` failed without the fix. `LedgerPortTest` has the ledger's part.
-`SqliteTest.aLedgerPostsEveryGroupsTradesAndAnswersForThem` expects what is left to fail.
+`SqliteTest.aLedgerPostsEveryGroupsTradesAndAnswersForThem` and the end of `aProcessThatMayBeRevoked...` expect what is left to fail, and so would notice either refusal.

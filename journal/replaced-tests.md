@@ -458,3 +458,15 @@ Both ran on three busy cores.
 
 - `MarketDataTest.aRebuiltBookEquals...`: its trader was sent away by a gateway that got 2% of the processor time, and does not reconnect.
 - `CleanCloseTest.fixMessagesBeforeALogout...` read no answer to its Logon. Its output was overwritten, and the cause is unknown.
+
+## Checked last
+
+A model that wrote none of these changes read them, from 928d8fa5 through 1e27e3ea. It did not run the audit.
+
+| Test | Verdict |
+| --- | --- |
+| The simulator's `LeftBehindTest` | As strict. The old staging needed return-1 to get its snapshots. All 100 are still demanded, with the same bounds on memory, files and bytes. The operations module's only gained a case |
+| `KafkaStaleBrokerTest` | As strict. The added elections keep its premise, that the deaf broker leads nothing. They do not make it reachable, and the limit and assertions are the same |
+| `Wiretap` | **Slightly looser, rightly.** A cancel is now also excused if the deadline passed while the block was on its way. The simulator measures that time itself. What must be cancelled is unchanged |
+| R15, in `RecoveredReadersTest` | **Another demand, and as strict for the bug.** The commit must outlast the bus's 20 s without failing, and then succeed. It need no longer succeed while `oms-1` is away, which would confirm what can be lost |
+| `testing/audit` | Stricter for fees and for a Kafka trade's fields. **Slightly looser** in one bit: bit 5 is unchecked in the cancel of an order that has traded. FIX orders are resent over WebSocket, so none is resent in binary any more |

@@ -23,7 +23,7 @@ import java.util.concurrent.Executor;
 import org.agrona.DirectBuffer;
 
 /**
- * Has replicas check the proofs of a process that lacks the cluster's secret. Any replica that knows the revocations will do, so each idle one is sent a batch, and
+ * Has replicas check the proofs of a process that lacks the cluster's secret. Any replica will do, so each idle one is sent a batch, and
  * leaders only while no follower answers. Any thread may ask; the rest is for the loop. Each question holds a connection, which bounds them.
  */
 public final class Vouchers {
@@ -32,9 +32,6 @@ public final class Vouchers {
 
     private static final long PATIENCE_NS = 4_000_000_000L;
     private static final String UNANSWERED = "busy: no replica answers, so this process " + NodeStatus.CANNOT_TELL;
-
-    private static final String LEADERLESS =
-            "busy: no replica hears a leader, so this process " + NodeStatus.CANNOT_TELL;
 
     private record Question(Proof proof, boolean needsCurrent, long askedNs, CompletableFuture<DirectBuffer> welcome) {}
 
@@ -80,7 +77,7 @@ public final class Vouchers {
     /**
      * Fails with a {@link MalformedException}.
      *
-     * @param needsCurrent whether to wait for a replica that knows the revocations, even once all have said that they do not
+     * @param needsCurrent whether only a replica that knows of every retired secret is to be believed
      */
     public CompletableFuture<DirectBuffer> ask(Proof proof, boolean needsCurrent) {
         var welcome = new CompletableFuture<DirectBuffer>();
@@ -124,12 +121,12 @@ public final class Vouchers {
             if (voucher.batch.isEmpty()
                     && !voucher.isResting(nowNs)
                     && !(hasFollower && voucher.group.isLeader(each.getKey()))) {
-                send(each.getKey(), voucher);
+                send(each.getKey(), voucher, nowNs);
             }
         }
     }
 
-    private void send(Link member, Voucher voucher) {
+    private void send(Link member, Voucher voucher, long nowNs) {
         List<Question> batch = new ArrayList<>();
         while (!waiting.isEmpty() && batch.size() < NodeMessage.Vouch.MAX_PROOFS) {
             Question next = waiting.remove();
@@ -139,7 +136,7 @@ public final class Vouchers {
         }
         if (!batch.isEmpty()) {
             voucher.batch = batch;
-            voucher.sentNs = platform.nanoTime();
+            voucher.sentNs = nowNs;
             voucher.group.send(
                     member,
                     new NodeMessage.Vouch(
@@ -154,7 +151,8 @@ public final class Vouchers {
         for (int i = 0; i < voucher.batch.size(); i++) {
             Question question = voucher.batch.get(i);
             NodeMessage.Verdict verdict = answer.verdicts().get(i);
-            if (!answer.current()) {
+            // One that is behind may also lack the newest secret.
+            if (!answer.current() && (question.needsCurrent || verdict.refusal().startsWith("other cluster"))) {
                 waiting.addFirst(question);
             } else if (verdict.refusal().isEmpty()) {
                 question.welcome.complete(Writer.copyOf(verdict.welcome()));
@@ -165,21 +163,6 @@ public final class Vouchers {
         voucher.batch = List.of();
         voucher.overdue = false;
         voucher.stale = !answer.current();
-        if (voucher.stale) {
-            refuseWhatNoneCanTell();
-        }
-    }
-
-    /** Or a caller who asks for the status would take this process for dead. */
-    private void refuseWhatNoneCanTell() {
-        for (Question question : waiting) {
-            if (!question.needsCurrent
-                    && vouchers.values().stream()
-                            .allMatch(each ->
-                                    each.stale && each.batch.isEmpty() && each.sentNs - question.askedNs >= 0)) {
-                question.welcome.completeExceptionally(new MalformedException(LEADERLESS));
-            }
-        }
     }
 
     private final class Answers implements GroupLink.Members {

@@ -22,6 +22,7 @@ import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -209,15 +210,16 @@ class OutsideKeysTest {
         assertThat(answersOf(follower, ledger, getEnd)).containsExactly(new NodeMessage.End(0));
         var nothing = new UnsafeBuffer(new byte[0]);
         for (NodeMessage question : List.of(
-                new NodeMessage.GetExtent(1, "results-1"),
-                new NodeMessage.GetRules(1),
-                new NodeMessage.GetMemory(1),
-                new NodeMessage.Vouch(1, List.of(new Proof(nothing, nothing, nothing))))) {
+                new NodeMessage.GetExtent(1, "results-1"), new NodeMessage.GetRules(1), new NodeMessage.GetMemory(1))) {
             assertThat(answersOf(follower, ledger, question))
                     .singleElement()
                     .asString()
                     .contains("cannot tell");
         }
+        List<NodeMessage> verdicts =
+                answersOf(follower, ledger, new NodeMessage.Vouch(1, List.of(new Proof(nothing, nothing, nothing))));
+        KnownBug.expectFailure(
+                "wires-6", "Vouched", () -> assertThat(verdicts.toString()).contains("cannot tell"));
     }
 
     @ParameterizedTest

@@ -9,15 +9,12 @@ import io.kestrel.platform.Platform;
 import io.kestrel.platform.Proof;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.NodeStatus;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Uses the cluster's secret for processes that do not hold it. */
 public final class KeyDesk {
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
-    private static final NodeMessage.Verdict UNKNOWN =
-            new NodeMessage.Verdict(NOTHING, "busy: the replica hears no leader, so it " + NodeStatus.CANNOT_TELL);
 
     private final Credentials credentials;
 
@@ -28,12 +25,11 @@ public final class KeyDesk {
     public void onVouch(CallerSession session, NodeMessage.Vouch request, KnownRevocations revocations) {
         session.require(request.proofs().size() <= NodeMessage.Vouch.MAX_PROOFS, "send so many proofs at once");
         String asker = session.link.identity().subject();
-        boolean current = revocations.areKnown();
         session.send(new NodeMessage.Vouched(
                 request.call(),
-                current,
+                revocations.areKnown(),
                 request.proofs().stream()
-                        .map(proof -> current ? judge(proof, asker, revocations) : UNKNOWN)
+                        .map(proof -> judge(proof, asker, revocations))
                         .toList()));
     }
 
