@@ -9,6 +9,7 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
+import io.kestrel.protocol.routing.GroupLink;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -46,6 +47,9 @@ public final class WatchedBooks {
     private final EventLoop loop;
     private final Key key;
     private final Map<Integer, GroupBooks> groups = new TreeMap<>();
+    /** In place of those groups, until there is one. */
+    private final List<GroupLink> lookouts = new ArrayList<>();
+
     private final Map<Integer, FollowedBook> books = new HashMap<>();
     private final Map<Topic, FollowedBook.Edition> open = new HashMap<>();
     private final Map<Channel, Round> rounds = new EnumMap<>(Channel.class);
@@ -87,6 +91,15 @@ public final class WatchedBooks {
         distributors.add(distributor);
         other.add(distributor::poll);
         return distributor;
+    }
+
+    /** Even before its first subscription, it then has {@link #trouble} while it sees no matching group. Call it on the loop. */
+    public WatchedBooks lookingOut() {
+        for (int group = 1; group <= config.groups("matching"); group++) {
+            lookouts.add(GroupLink.watching(loop, config.members("matching-" + group), key));
+        }
+        currentNs = loop.nanoTime() - BEHIND_NS;
+        return this;
     }
 
     /** Learns of the matching groups that are new in the cluster's file. Call it on the loop. */
@@ -149,7 +162,14 @@ public final class WatchedBooks {
             more |= group.poll(nowNs);
             lagNs = Math.max(lagNs, group.lagNs(nowNs));
         }
-        currentNs = nowNs - lagNs;
+        boolean seesMatching = lookouts.isEmpty();
+        for (GroupLink lookout : lookouts) {
+            lookout.poll(nowNs);
+            seesMatching |= lookout.hasLeader();
+        }
+        if (seesMatching) {
+            currentNs = nowNs - lagNs;
+        }
         if (nowNs - tickedNs > TICK_NS) {
             tickedNs = nowNs;
             books.values().removeIf(book -> book.tick(nowNs));
@@ -204,6 +224,8 @@ public final class WatchedBooks {
             return;
         }
         GroupBooks group = groups.computeIfAbsent(number, unused -> new GroupBooks(loop, config, number, key));
+        lookouts.forEach(GroupLink::close);
+        lookouts.clear();
         boolean followed = books.containsKey(listed.id());
         FollowedBook book = books.computeIfAbsent(listed.id(), unused -> new FollowedBook(this, loop, group, listed));
         FollowedBook.Edition edition = book.editionOf(topic.channel);

@@ -146,6 +146,21 @@ class FeedTest {
         }
     }
 
+    @Test
+    void norIsOneThatHasHadNoSubscriber() throws Exception {
+        try (var test = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --feeds 1")) {
+            test.process("matching-1-a").kill();
+            test.awaitStatus(
+                    "the feed to be stale",
+                    status -> status.node("feed-1").note().contains("behind matching"));
+
+            test.ok("start matching-1-a");
+            test.awaitStatus(
+                    "the feed to be ready",
+                    status -> !status.node("feed-1").note().contains("behind matching"));
+        }
+    }
+
     private static JsonTrader connect(Cluster cluster) throws Exception {
         return new JsonTrader(
                 HttpClient.newHttpClient(),

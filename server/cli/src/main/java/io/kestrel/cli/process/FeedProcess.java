@@ -27,7 +27,7 @@ final class FeedProcess {
         NodeConfig node = start.node();
         RevokedKeys revoked = start.followRevocations();
         EventLoop reader = start.loop().sibling(node.name() + ".books");
-        WatchedBooks market = reader.call(() -> new WatchedBooks(reader, start.config(), start.key()));
+        WatchedBooks market = reader.call(() -> new WatchedBooks(reader, start.config(), start.key()).lookingOut());
         start.watch().onGrowth(reader, market::onGrowth);
 
         FeedServer server = new FeedServer(Runtime.getRuntime().maxMemory(), OpenFiles.limit());
