@@ -20,6 +20,7 @@ matching's leader (`TimeWatch`) logs a command that writes a receipt for no orde
 To matching, a block whose sender has not yet heard of the step is the same as one that was held up on its way for as long, and that one must not trade.
 The commit "Try judging deadlines by the sender's time alone" spared those orders, but let late ones in with healthy clocks, in 11 cases of `DeadlinesTest`. It was reverted.
 Asking the sender again about each late block would tell the two apart. But it could not tell the step from order management's return with slow clocks, where only matching's time stops late orders.
+Matching now knows how long a block waited on its link, so it could trust the sender's time alone on a link over which the two had agreed. That was not tried. It would leave the first listing as it is, and a mistake in it would let late orders trade, where this only cancels timely ones.
 `norDoesItCostOneThatIsSentBeforeTheGroupsHaveComparedTheirTimes` is expected to fail.
 
 **Test.** `evenIfMatchingsClocksAreTheLaterOnes` in the simulator's `DeadlinesTest`, which was an expected failure, and `aStepInAQuietMarketCostsNoLaterOrder`.
