@@ -20,6 +20,9 @@ import java.util.regex.Pattern;
  * key's subject, such as whose cursor it moves, is checked where it is used.
  */
 public final class Rights {
+    /** How a replica's refusal of {@link NodeMessage.IssueKey} begins, during a rotation. */
+    public static final String OTHER_SECRET = "issuing needs an admin key from the secret in use";
+
     private static final Pattern REPORT_STREAMS = Pattern.compile("reports-[0-9]+");
     private static final Pattern BOOK_STREAMS = Pattern.compile("book-[0-9]+");
     private static final Pattern RECORDED_STREAMS = Pattern.compile("(results|trades|changes|requests)-[0-9]+");

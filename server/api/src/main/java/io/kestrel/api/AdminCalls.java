@@ -19,6 +19,7 @@ import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.Rights;
 import io.kestrel.protocol.TradeId;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -68,11 +69,20 @@ final class AdminCalls {
     private JsonNode bust(@Nullable Key caller, CallFields fields) throws IOException {
         TradeId id = TradeId.parse(fields.text("trade_id"));
         try (Cluster asCaller = admit(caller)) {
-            boolean repeated = Busting.bust(asCaller, backend.get().record(), id, Backend.TIMEOUT);
+            boolean repeated = bustAs(asCaller, id);
             return JsonNodeFactory.instance
                     .objectNode()
                     .put("trade_id", id.toString())
                     .put("repeated", repeated);
+        }
+    }
+
+    private boolean bustAs(Cluster asCaller, TradeId id) throws IOException {
+        Backend now = backend.get();
+        try {
+            return Busting.bust(asCaller, now.record(), id, Backend.TIMEOUT);
+        } catch (Busting.NotPosted e) {
+            return Busting.bust(asCaller, now.recordThrough(id).orElseThrow(() -> e), id, Backend.TIMEOUT);
         }
     }
 
@@ -113,7 +123,8 @@ final class AdminCalls {
                 failures.add(String.valueOf(e.getMessage()));
             }
         }
-        throw new KestrelException(String.join("; ", failures));
+        String causes = String.join("; ", failures);
+        throw causes.contains(Rights.OTHER_SECRET) ? new Refusal(403, causes) : new KestrelException(causes);
     }
 
     private static JsonNode revoke(Venue venue, CallFields fields) {

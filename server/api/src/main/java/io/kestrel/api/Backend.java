@@ -21,6 +21,7 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.TradeId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -124,6 +125,20 @@ final class Backend {
     /** For one reading of all trades, which must see all that was done before this call. */
     ProvedRecord provedRecord() {
         return provedRecord(new GroupEnds(cluster).await(allGroups(), allGroups()));
+    }
+
+    /** One that is proved to have any trade with this ID, or else it throws. It is empty if matching has had no such result. */
+    Optional<RecordSource> recordThrough(TradeId id) {
+        if (!GroupEnds.hasMatched(cluster, id)) {
+            return Optional.empty();
+        }
+        ProvedRecord record = provedRecord(new GroupEnds(cluster)
+                .awaitSettled(Map.of(Streams.results(id.matchingGroup()), id.resultId()), allGroups()));
+        allGroups().forEach(group -> record.await(Streams.trades(group)));
+        if (!record.lack().isEmpty()) {
+            throw new KestrelException(record.lack());
+        }
+        return Optional.of(record);
     }
 
     private ProvedRecord provedRecord(GroupEnds ends) {

@@ -6,6 +6,7 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.TradeId;
 import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /**
  * Where the order-management groups' streams end, for one reading. Only they know: to a ledger, a stalled bus looks like a quiet market.
@@ -46,13 +48,18 @@ final class GroupEnds {
      * one of the {@code makers} has. A failure is kept for {@link #writtenId}.
      */
     GroupEnds await(List<Integer> makers, List<Integer> takers) {
-        List<NodeStatus.Input> settled = makers.stream()
+        Map<String, Long> settled = makers.stream()
                 .flatMap(group -> ifKnown(group).stream())
                 .flatMap(ends -> ends.inputs().stream())
                 .filter(input -> Streams.kind(input.name()).equals("results"))
                 // No result has the ID at which a generation starts.
                 .filter(input -> !Generations.isStart(input.tail().id()))
-                .toList();
+                .collect(Collectors.toMap(NodeStatus.Input::name, input -> input.tail().id(), Math::max));
+        return awaitSettled(settled, takers);
+    }
+
+    /** The same, through an ID of each of some streams of results. */
+    GroupEnds awaitSettled(Map<String, Long> settled, List<Integer> takers) {
         for (int group : takers) {
             if (ifKnown(group).filter(ends -> !reaches(ends, settled)).isPresent()) {
                 known.put(group, asking(group, settled));
@@ -63,7 +70,7 @@ final class GroupEnds {
     }
 
     private Positions of(int group) {
-        return known.computeIfAbsent(group, unasked -> asking(group, List.of())).get();
+        return known.computeIfAbsent(group, unasked -> asking(group, Map.of())).get();
     }
 
     private Optional<Positions> ifKnown(int group) {
@@ -74,10 +81,10 @@ final class GroupEnds {
         }
     }
 
-    private Recent<Positions> asking(int group, List<NodeStatus.Input> settled) {
+    private Recent<Positions> asking(int group, Map<String, Long> settled) {
         String failure = settled.isEmpty()
                 ? "no leader of oms-" + group + " answers, so the ledgers may lack its latest entries"
-                : "oms-" + group + " is behind another group in matching's results, so the ledgers may lack trades";
+                : "oms-" + group + " is behind in matching's results, so the ledgers may lack trades";
         return new Recent<>(Duration.ofDays(1), () -> {
             try {
                 return Await.value(patience, () -> leaders.apply(group).filter(ends -> reaches(ends, settled)))
@@ -88,10 +95,18 @@ final class GroupEnds {
         });
     }
 
-    private static boolean reaches(Positions ends, List<NodeStatus.Input> settled) {
-        return settled.stream()
-                .allMatch(input ->
-                        ends.received(input.name()).id() >= input.tail().id());
+    private static boolean reaches(Positions ends, Map<String, Long> settled) {
+        return settled.entrySet().stream().allMatch(last -> ends.received(last.getKey()).id() >= last.getValue());
+    }
+
+    /** Whether matching has come as far as a trade's result. */
+    static boolean hasMatched(Cluster cluster, TradeId id) {
+        String group = "matching-" + id.matchingGroup();
+        if (cluster.config().members(group).isEmpty()) {
+            return false;
+        }
+        NodeStatus leader = leaderOf(cluster, group).orElseThrow(() -> new KestrelException("no leader of " + group + " answers"));
+        return Positions.of(leader).output(Streams.results(id.matchingGroup())).last().id() >= id.resultId();
     }
 
     /** All are asked at once, so that a frozen member delays nothing. */

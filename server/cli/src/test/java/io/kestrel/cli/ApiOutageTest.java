@@ -83,6 +83,34 @@ class ApiOutageTest {
         }
     }
 
+    @Test
+    @Timeout(600)
+    void theBackOfficeIsToldToSendAgainOnlyWhatMayYetSucceed(@TempDir Path folder) throws Exception {
+        try (var test = new TestCluster(folder.resolve("cluster"));
+                Cluster cluster = test.up("--replicas 1").open();
+                var maker = new TestTrader(cluster, cluster.tradeKey(1));
+                var taker = OpenVenueTest.logOn(cluster, cluster.tradeKey(2), "")) {
+            var api = new TestApi(test, cluster);
+            String admin = test.ok("key admin office").get(0);
+            test.ok("deposit --account 1 --asset 1 --amount 100000 --id stock");
+            test.ok("deposit --account 2 --asset 0 --amount 100000 --id cash");
+            maker.sell(1, 100, 2);
+            test.process("bus-1-a").kill();
+            taker.send("{'type':'new','symbol':'I1','side':'buy','quantity':'1','request':1,'price':'100'}");
+            assertThat(Await.until(TestCluster.PATIENCE, () -> test.ok("book I1").contains("sell,100,1"))).isTrue();
+
+            String trade = "{'trade_id':'1-1-1'}";
+            assertThat(api.post("busts", admin, trade)).isEqualTo(503);
+            assertThat(api.post("busts", admin, "{'trade_id':'1-1-99'}")).isEqualTo(400);
+            test.ok("start bus-1-a");
+            assertThat(Await.value(TestCluster.PATIENCE, () -> Optional.of(api.post("busts", admin, trade)).filter(status -> status != 503))).contains(200);
+
+            test.ok("rotate secret add");
+            test.ok("rotate secret use");
+            assertThat(api.post("keys", admin, "{'account':1,'scope':'trade','serial':1}")).isEqualTo(403);
+        }
+    }
+
     private static String awaitAnswerWith(TestApi api, String call, String text) throws IOException {
         return Await.value(
                         TestCluster.PATIENCE,

@@ -27,4 +27,13 @@ final class TestApi {
                 .build();
         return http.sendAsync(request, HttpResponse.BodyHandlers.ofString());
     }
+
+    /** Returns the status. The body has single quotes. */
+    int post(String call, String key, String body) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(url + call))
+                .header("Authorization", "Bearer " + key)
+                .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding()).join().statusCode();
+    }
 }

@@ -9,6 +9,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.platform.Proof;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Rights;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -50,7 +51,7 @@ public final class KeyDesk {
         // Or a leaked secret would yield keys that outlive it.
         if (!caller.origin().equals(Identity.origin(Scope.ADMIN, key.tag()))) {
             throw new IllegalArgumentException(
-                    "issuing needs an admin key from the secret in use, which is " + key.tag());
+                    Rights.OTHER_SECRET + ", which is " + key.tag());
         }
         return key;
     }

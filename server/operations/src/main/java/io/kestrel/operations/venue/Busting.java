@@ -19,6 +19,13 @@ import java.time.Duration;
 
 /** Busts a trade that the record has. It only begins the {@link Bust} and watches it, so it may die at any point. */
 public final class Busting {
+    /** The trade may never have happened, or be on its way to the ledgers. */
+    public static final class NotPosted extends IllegalArgumentException {
+        NotPosted(TradeId id) {
+            super("no ledger that answers has posted a trade " + id);
+        }
+    }
+
     private Busting() {}
 
     /** Returns whether the trade had been busted before. A refusal is an {@link OmsClient.Refused}, and leaves nothing reserved. */
@@ -26,7 +33,7 @@ public final class Busting {
         new LoggedGroups(cluster).requireThisGeneration();
         Venue venue = cluster.venue().within(patience);
         Trade trade = TradeSearch.find(record, venue.groups().size(), id)
-                .orElseThrow(() -> new IllegalArgumentException("no ledger that answers has posted a trade " + id));
+                .orElseThrow(() -> new NotPosted(id));
         OmsClient buyers = venue.holderOf(trade.buyer);
         OmsClient sellers = venue.holderOf(trade.seller);
         Bust.Status before = status(buyers, id);
