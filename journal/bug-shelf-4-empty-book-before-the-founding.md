@@ -6,8 +6,8 @@ Found by a model that tested the fixes to the record.
 
 **Cause.** `PastBook` compared matching's time with the founding cut's, which is order management's, and read no rows.
 
-**Fix.** It replays from the founding for any earlier time, and the receipts' times decide.
+**Fix.** It replays from the founding if the record has a receipt or result of that book by then. [Replaying for any earlier time](bug-spool-1-2-fixes-barred-past-books.md) refused too much.
 
-**Cost.** Such a time now needs what any other does: a whole record up to the first later receipt, or else a cluster that has finished its work.
+**Cost.** Such a time now reads the group's record up to its first later result.
 
 **Test.** `RequestRecordTest.doesSoForTimesThatASlowClock...`, which was an expected failure.

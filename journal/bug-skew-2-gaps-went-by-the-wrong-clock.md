@@ -21,7 +21,7 @@ Found by a model that read `Chain.missingIds`. It was shown on the real state ma
 | --- | --- |
 | Lost results are later than their gap | Under rules 6 each cut has the latest time of any receipt or result before it, which ends the gap. An older cut with no receipt beside it ends nothing |
 | A census has the effects of later rows, over 24 parts before it | Under rules 6 its end has that group's last time |
-| A fast clock puts a time before a restore, and the restored book was given | Under rules 6 the restore's census holds only from matching's first receipt |
+| A fast clock puts a time before a restore, and the restored book was given | Under rules 6 a [lossy](bug-spool-1-2-fixes-barred-past-books.md) restore's census holds only from matching's first receipt |
 | A slow clock puts a time after a restore, and the old book was given | It is refused if the restored venue has a row of that book by then |
 
 Asking matching for its time at every cut would need no new field, but an idle venue would never be idle, and a backup would have to wait for the answers.

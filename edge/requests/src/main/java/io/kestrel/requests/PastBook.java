@@ -68,6 +68,9 @@ public final class PastBook {
         Chain chain = record.chain(Point.START, 0);
         Optional<Point> census = censusIn(record, chain);
         Point start = census.isPresent() ? census.get() : laterFounding(chain);
+        if (census.isEmpty() && !hasEarlierRowFrom(record, chain, 0)) {
+            return;
+        }
         int end = endOfNeeded(chain, start);
         if (end < 0) {
             drain.run();
@@ -84,8 +87,9 @@ public final class PastBook {
         requireWhole(chain, first, last);
         Optional<NotRecordedException> ifAReceiptIsDue =
                 requireNoResultLost(chain, first, last, lostNothing, keptResults);
-        if (last < all.size() && isRestoredSince(start, all.get(last))) {
-            requireNotRestoredYet(record, chain, last);
+        if (last < all.size() && isRestoredSince(start, all.get(last)) && hasEarlierRowFrom(record, chain, last)) {
+            throw new NotRecordedException(Instant.ofEpochMilli(timeMs)
+                    + " is after a restore by matching's clock, but before it by order management's");
         }
         long dueBefore = receiptsDue();
         var filter = new Question.Filter(0, instrument.id());
@@ -110,16 +114,16 @@ public final class PastBook {
         }
     }
 
-    /** If matching's clock is behind, the restored venue has rows of times before the restore's. */
-    private void requireNotRestoredYet(RequestRecord record, Chain chain, int restored) {
-        for (Stretch stretch : chain.stretches.subList(restored, chain.stretches.size())) {
+    /** If matching's clock is behind, a founding or a restore is followed by rows of earlier times than its own. */
+    private boolean hasEarlierRowFrom(RequestRecord record, Chain chain, int first) {
+        for (Stretch stretch : chain.stretches.subList(first, chain.stretches.size())) {
             if (hasRowOfMatching(record, stretch, rowMs -> rowMs <= timeMs)) {
-                throw new NotRecordedException(Instant.ofEpochMilli(timeMs)
-                        + " is after a restore by matching's clock, but before it by order management's");
+                return true;
             } else if (passes(chain, stretch)) {
-                return;
+                return false;
             }
         }
+        return false;
     }
 
     /** How many orders a receipt would put on the book. Triggers come that way too. */

@@ -205,7 +205,7 @@ final class RecordGapsTest {
         TestCopy copy = copy("a").catchUp();
 
         assertThatThrownBy(() -> bids(copy, lostMs, false)).isInstanceOf(NotRecordedException.class);
-        assertThat(bids(copy, venue.timeMs + venue.skewMs, false)).isEqualTo(Map.of(50L, BigInteger.TWO));
+        assertThat(bids(copy, venue.timeMs + venue.skewMs, false)).isEqualTo(Map.of(50L, BigInteger.ONE));
     }
 
     @Test
@@ -235,6 +235,27 @@ final class RecordGapsTest {
         assertThat(bids(copy, beforeMs, true)).isEqualTo(Map.of(50L, BigInteger.ONE));
     }
 
+    @Test
+    void aRestoreThatLosesNothingHasBooksAlthoughItsGroupSendsNothing() throws IOException {
+        venue = new TestVenue(1, 6);
+        rest(1);
+        TestCopy copy = copy("a").catchUp();
+        venue.lose(() -> {}, true);
+        venue.drain();
+
+        assertThat(bids(copy.catchUp(), venue.timeMs, true)).isEqualTo(Map.of(50L, BigInteger.ONE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aQuietGroupsLossBarsNoBookFromBeforeItsFounding(boolean restores) throws IOException {
+        long earlierMs = venue.timeMs - DAY_MS;
+        TestCopy copy = copy("a").catchUp();
+        venue.lose(() -> venue.timeMs += 100, restores);
+
+        assertThat(bids(copy.catchUp(), earlierMs, false)).isEmpty();
+    }
+
     /** Returns matching's time in the middle of what a restore loses. */
     private long loseATimeOfAFastClock(int rules) throws IOException {
         venue = new TestVenue(1, rules);
@@ -242,8 +263,9 @@ final class RecordGapsTest {
         rest(1);
         stop(copy("a").catchUp());
         long lostMs = venue.timeMs + venue.skewMs + 50;
+        venue.restoresHalted = true;
         venue.lose(() -> venue.timeMs += 100, true);
-        rest(1);
+        venue.drain();
         return lostMs;
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.matching.MatchingMachine;
+import io.kestrel.oms.LossyRestore;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
@@ -66,6 +67,9 @@ final class TestVenue {
 
     /** How far matching's clocks are ahead of that. */
     long skewMs;
+
+    /** As one does that accepts a loss. */
+    boolean restoresHalted;
 
     private final SplittableRandom random;
     private final Map<String, Kept> streams = new HashMap<>();
@@ -282,7 +286,13 @@ final class TestVenue {
             stream.start = stream.trimmed = new Position(Generations.start(++generation), 0);
         }
         oms.set(0, new OmsMachine(1, this::stream)).discard();
+        if (restoresHalted) {
+            saved.put(Writer.copyOf(LossyRestore.ENVELOPE.seal(new LossyRestore(List.of(), List.of()))).byteArray());
+        }
         oms.get(0).restore(new ByteArrayInputStream(saved.array(), 0, saved.position()));
+        if (restoresHalted) {
+            oms.get(0).startGeneration(generation);
+        }
         uncommitted.run();
         era += restores ? 0 : 7;
         elect();

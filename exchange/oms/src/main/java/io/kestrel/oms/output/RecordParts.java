@@ -10,6 +10,7 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Recorded;
+import io.kestrel.protocol.TradingState;
 import io.kestrel.state.LongArray;
 import io.kestrel.stream.Outbox;
 
@@ -87,7 +88,7 @@ public final class RecordParts {
             cut(before, timeMs);
             noteLeader(timeMs);
             beginCensus(timeMs);
-            if (state.venue.hasRules6() && Generations.of(before.id()) < Generations.of(outbox.lastId())) {
+            if (state.venue.hasRules6() && Generations.of(before.id()) < Generations.of(outbox.lastId()) && state.venue.state(0) != TradingState.OPEN) {
                 awaitAReceiptOfEach();
             }
             count(CENSUS_SLICE_ORDERS, timeMs);
@@ -97,7 +98,7 @@ public final class RecordParts {
         noteEnd();
     }
 
-    /** Only a receipt shows when a restored venue began by matching's clock. The restore's halt brings one. */
+    /** Only a receipt shows when a restored venue began by matching's clock. Handing over a halt brings one, and a restore that does not halt has lost nothing. */
     private void awaitAReceiptOfEach() {
         for (int group : state.venue.matchingGroups()) {
             sentBeforeCensus.set(group, Math.max(sentBeforeCensus.get(group), state.sent.lastAnswered(group) + 1));
