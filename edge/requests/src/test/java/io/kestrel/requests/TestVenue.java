@@ -287,7 +287,8 @@ final class TestVenue {
         }
         oms.set(0, new OmsMachine(1, this::stream)).discard();
         if (restoresHalted) {
-            saved.put(Writer.copyOf(LossyRestore.ENVELOPE.seal(new LossyRestore(List.of(), List.of()))).byteArray());
+            saved.put(Writer.copyOf(LossyRestore.ENVELOPE.seal(new LossyRestore(List.of(), List.of())))
+                    .byteArray());
         }
         oms.get(0).restore(new ByteArrayInputStream(saved.array(), 0, saved.position()));
         if (restoresHalted) {

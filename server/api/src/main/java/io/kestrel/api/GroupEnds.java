@@ -54,7 +54,8 @@ final class GroupEnds {
                 .filter(input -> Streams.kind(input.name()).equals("results"))
                 // No result has the ID at which a generation starts.
                 .filter(input -> !Generations.isStart(input.tail().id()))
-                .collect(Collectors.toMap(NodeStatus.Input::name, input -> input.tail().id(), Math::max));
+                .collect(Collectors.toMap(
+                        NodeStatus.Input::name, input -> input.tail().id(), Math::max));
         return awaitSettled(settled, takers);
     }
 
@@ -96,7 +97,8 @@ final class GroupEnds {
     }
 
     private static boolean reaches(Positions ends, Map<String, Long> settled) {
-        return settled.entrySet().stream().allMatch(last -> ends.received(last.getKey()).id() >= last.getValue());
+        return settled.entrySet().stream()
+                .allMatch(last -> ends.received(last.getKey()).id() >= last.getValue());
     }
 
     /** Whether matching has come as far as a trade's result. */
@@ -105,8 +107,13 @@ final class GroupEnds {
         if (cluster.config().members(group).isEmpty()) {
             return false;
         }
-        NodeStatus leader = leaderOf(cluster, group).orElseThrow(() -> new KestrelException("no leader of " + group + " answers"));
-        return Positions.of(leader).output(Streams.results(id.matchingGroup())).last().id() >= id.resultId();
+        NodeStatus leader =
+                leaderOf(cluster, group).orElseThrow(() -> new KestrelException("no leader of " + group + " answers"));
+        return Positions.of(leader)
+                        .output(Streams.results(id.matchingGroup()))
+                        .last()
+                        .id()
+                >= id.resultId();
     }
 
     /** All are asked at once, so that a frozen member delays nothing. */

@@ -97,17 +97,23 @@ class ApiOutageTest {
             maker.sell(1, 100, 2);
             test.process("bus-1-a").kill();
             taker.send("{'type':'new','symbol':'I1','side':'buy','quantity':'1','request':1,'price':'100'}");
-            assertThat(Await.until(TestCluster.PATIENCE, () -> test.ok("book I1").contains("sell,100,1"))).isTrue();
+            assertThat(Await.until(
+                            TestCluster.PATIENCE, () -> test.ok("book I1").contains("sell,100,1")))
+                    .isTrue();
 
             String trade = "{'trade_id':'1-1-1'}";
             assertThat(api.post("busts", admin, trade)).isEqualTo(503);
             assertThat(api.post("busts", admin, "{'trade_id':'1-1-99'}")).isEqualTo(400);
             test.ok("start bus-1-a");
-            assertThat(Await.value(TestCluster.PATIENCE, () -> Optional.of(api.post("busts", admin, trade)).filter(status -> status != 503))).contains(200);
+            assertThat(Await.value(
+                            TestCluster.PATIENCE,
+                            () -> Optional.of(api.post("busts", admin, trade)).filter(status -> status != 503)))
+                    .contains(200);
 
             test.ok("rotate secret add");
             test.ok("rotate secret use");
-            assertThat(api.post("keys", admin, "{'account':1,'scope':'trade','serial':1}")).isEqualTo(403);
+            assertThat(api.post("keys", admin, "{'account':1,'scope':'trade','serial':1}"))
+                    .isEqualTo(403);
         }
     }
 

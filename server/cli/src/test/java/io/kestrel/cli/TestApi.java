@@ -34,6 +34,8 @@ final class TestApi {
                 .header("Authorization", "Bearer " + key)
                 .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
                 .build();
-        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding()).join().statusCode();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .join()
+                .statusCode();
     }
 }

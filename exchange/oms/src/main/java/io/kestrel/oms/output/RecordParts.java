@@ -88,7 +88,9 @@ public final class RecordParts {
             cut(before, timeMs);
             noteLeader(timeMs);
             beginCensus(timeMs);
-            if (state.venue.hasRules6() && Generations.of(before.id()) < Generations.of(outbox.lastId()) && state.venue.state(0) != TradingState.OPEN) {
+            if (state.venue.hasRules6()
+                    && Generations.of(before.id()) < Generations.of(outbox.lastId())
+                    && state.venue.state(0) != TradingState.OPEN) {
                 awaitAReceiptOfEach();
             }
             count(CENSUS_SLICE_ORDERS, timeMs);

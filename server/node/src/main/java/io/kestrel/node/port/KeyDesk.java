@@ -50,8 +50,7 @@ public final class KeyDesk {
         Key key = credentials.issue(wanted);
         // Or a leaked secret would yield keys that outlive it.
         if (!caller.origin().equals(Identity.origin(Scope.ADMIN, key.tag()))) {
-            throw new IllegalArgumentException(
-                    Rights.OTHER_SECRET + ", which is " + key.tag());
+            throw new IllegalArgumentException(Rights.OTHER_SECRET + ", which is " + key.tag());
         }
         return key;
     }

@@ -32,8 +32,7 @@ public final class Busting {
     public static boolean bust(Cluster cluster, RecordSource record, TradeId id, Duration patience) throws IOException {
         new LoggedGroups(cluster).requireThisGeneration();
         Venue venue = cluster.venue().within(patience);
-        Trade trade = TradeSearch.find(record, venue.groups().size(), id)
-                .orElseThrow(() -> new NotPosted(id));
+        Trade trade = TradeSearch.find(record, venue.groups().size(), id).orElseThrow(() -> new NotPosted(id));
         OmsClient buyers = venue.holderOf(trade.buyer);
         OmsClient sellers = venue.holderOf(trade.seller);
         Bust.Status before = status(buyers, id);
