@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Broker;
 import io.kestrel.client.BrokerListener;
 import io.kestrel.client.BrokerOptions;
+import io.kestrel.config.NodeConfig;
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
@@ -13,6 +15,8 @@ import java.net.http.HttpClient;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A broker's first logon shuts trade keys out, and no recovery lets them in again. */
 class RecoveredClaimsTest {
@@ -50,8 +54,9 @@ class RecoveredClaimsTest {
         }
     }
 
-    @Test
-    void aForcedAdmissionKeepsOneThatOnlyAnotherGroupShows() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aForcedAdmissionKeepsOneThatOnlyAnotherGroupShows(boolean onlyInTheLedger) throws Exception {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
             Disks disks = new Disks(local, dir);
             Path stale = disks.copyOf("oms-1-a");
@@ -60,6 +65,12 @@ class RecoveredClaimsTest {
             local.ok("stop oms-1-a");
             local.ok("start bus-1-a");
             local.leaderOf("bus-1");
+            if (onlyInTheLedger) {
+                NodeConfig ledger = local.process("ledger-1").node();
+                String claims = "SELECT COUNT(*) FROM changes WHERE detail LIKE 'claim%'";
+                assertThat(Await.until(TestCluster.PATIENCE, () -> KeeperFaultsTest.number(ledger, claims) > 0)).isTrue();
+                local.ok("stop oms-2-a");
+            }
 
             disks.force("oms-1-a", stale);
             assertClaimed(local);

@@ -141,7 +141,7 @@ public final class Survivor {
     }
 
     /** Every order-management group is told of every revocation. A rehearsal shows only the keys that reach replicas. */
-    private void collectRevocations(ClusterStatus status) {
+    private void collectRevocations(ClusterStatus status) throws IOException {
         for (String oms : wiring.ofKind("oms")) {
             if (status.leader(oms).isPresent()) {
                 OmsClient other =
@@ -151,6 +151,11 @@ public final class Survivor {
                     claims.addAll(other.query(new OmsCall.GetClaims(), OmsReply.Claims.class)
                             .keys());
                 }
+            } else if (!oms.equals(group) && Streams.kind(group).equals("oms")) {
+                // It cannot be asked, but the ledgers and the bus have what it has published.
+                var published = new LostChanges(new Remains(cluster, false), Streams.changes(Streams.source(oms)), 0, Long.MAX_VALUE);
+                revoked.addAll(published.revoked());
+                claims.addAll(published.claims());
             } else if (!oms.equals(group) && others.isEmpty()) {
                 report.accept(oms + " has no leader to say which keys are revoked; run setup once it has one");
             }
