@@ -222,6 +222,18 @@ final class InterruptedCommandsTest {
     }
 
     @Test
+    void aNumberThatAPromotionKeptOnlyInTheSecondGroupIsNotGivenOutAgain() {
+        restart();
+        groups.get(1).change(new OmsChange.ListInstruments(List.of(NEW)));
+        machines.promote();
+
+        broadcast.send(new OmsChange.Relist(1, "5", "1"));
+
+        assertThat(groups.get(0).listing(3).instrument()).isEqualTo(NEW);
+        assertThat(view(2)).isEqualTo(view(1));
+    }
+
+    @Test
     void aNumberThatAForcedAdmissionLostIsNotGivenOutAgain() {
         restart();
         groups.get(1).change(new OmsChange.ListInstruments(List.of(NEW)));
@@ -398,6 +410,12 @@ final class InterruptedCommandsTest {
 
         synchronized void restore() {
             oms.forEach(machine -> machine.startGeneration(2));
+        }
+
+        synchronized void promote() {
+            restore();
+            oms.forEach(machine -> machine.startEra(0, timeMs));
+            flow();
         }
 
         synchronized boolean hasKilled() {
