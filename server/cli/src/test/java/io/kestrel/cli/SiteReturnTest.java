@@ -178,6 +178,25 @@ class SiteReturnTest {
     }
 
     @Test
+    void aSwitchoverRefusesAFileFromBeforeARestore() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            Path file = Cluster.fileIn(local.dir());
+            String before = Files.readString(file);
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok("down");
+            local.ok("restore --accept-data-loss --from " + dir.resolve("backup"));
+            local.ok("up");
+            SitesTest.awaitStandby(local, local.process("keeper-standby"));
+            Files.writeString(file, before);
+
+            local.run("switchover --to standby").failedWith(1, "has been restored into generation 3");
+
+            assertThat(file).hasContent(before);
+            assertThat(local.process("ledger-1").isRunning()).isTrue();
+        }
+    }
+
+    @Test
     void aPromotionTakesNoSilenceForAStopAndKeepsEveryConfirmedRevocation() throws IOException {
         try (TestCluster local = new TestCluster(dir).up("--replicas 1 --standby")) {
             NodeProcess keeper = local.process("keeper-standby");

@@ -18,6 +18,7 @@ import io.kestrel.operations.setup.Setup;
 import io.kestrel.operations.standby.Keeper;
 import io.kestrel.operations.standby.KeeperFolder;
 import io.kestrel.platform.real.disk.FileDisk;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
@@ -83,6 +84,7 @@ public final class Switchover {
             throw new KestrelException(
                     "nothing was changed, because " + StandbyStatus.of(cluster).summary());
         }
+        requireCurrentGeneration();
         for (NodeConfig node : sites.waiting()) {
             if (cluster.isLocal(node)) {
                 Ports.requireFree(node);
@@ -94,6 +96,15 @@ public final class Switchover {
         new SiteSteps(cluster).retireOtherLedgers();
         stop(Ledgers.all(cluster.config()));
         awaitRecord(sites.keeperAt(sites.standby()), "Only the ledgers were stopped; start them, or run this again");
+    }
+
+    /** A keeper follows a restore whatever its file says, but new members could not join with that file. */
+    private void requireCurrentGeneration() {
+        int generation = Generations.of(cluster.venue().groups().get(0).venue().lastReportId());
+        if (generation > cluster.config().generation()) {
+            throw new KestrelException("nothing was changed, because the venue has been restored into generation " + generation
+                    + ", which " + cluster.file() + " lacks. Copy the cluster's file here from the site that serves");
+        }
     }
 
     /** Waits until a keeper's ledger has all that has been written so far. */
