@@ -145,11 +145,9 @@ public sealed interface OmsReply {
      * By instrument, the settings that have ever been changed.
      *
      * @param wantsLastPrices the group awaits an {@link OmsChange.SeedLastPrices}
-     * @param wasForced the group has had a forced admission, perhaps before the backup that it was restored from
      */
     @Tag(160)
-    record SettingsPage(List<Settings> settings, boolean more, boolean wantsLastPrices, boolean wasForced)
-            implements OmsReply {}
+    record SettingsPage(List<Settings> settings, boolean more, boolean wantsLastPrices) implements OmsReply {}
 
     /** The broker keys whose accounts are closed to trade keys. */
     @Tag(210)

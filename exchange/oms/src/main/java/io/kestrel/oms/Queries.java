@@ -109,7 +109,7 @@ final class Queries {
         } else if (query instanceof OmsCall.GetBust get) {
             return new OmsReply.BustStatus(state.busts.status(get.id()));
         } else if (query instanceof OmsCall.GetSettings get) {
-            return state.settings.page(get.fromInstrument(), PAGE_ITEMS, state.venue.get(VenueTable.ERA) != 0);
+            return state.settings.page(get.fromInstrument(), PAGE_ITEMS);
         } else if (query instanceof OmsCall.GetWatch get) {
             return watch(get);
         } else if (query instanceof OmsCall.GetClaim get) {

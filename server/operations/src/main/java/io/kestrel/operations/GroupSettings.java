@@ -1,6 +1,7 @@
 package io.kestrel.operations;
 
 import io.kestrel.client.OmsClient;
+import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -22,8 +23,8 @@ public final class GroupSettings {
     /** Whether the first group has gone on from a log that may lack changes which the others have. */
     static boolean mayHaveLostChanges(OmsClient first) {
         return hasVersions(first)
-                && first.query(new OmsCall.GetSettings(0), OmsReply.SettingsPage.class)
-                        .wasForced();
+                && first.query(new OmsCall.GetSettings(0), OmsReply.SettingsPage.class).settings().stream()
+                        .anyMatch(settings -> Eras.hasLeapt(0, settings.version()));
     }
 
     /** Returns false, having done nothing, unless both groups {@link #hasVersions have versions}. */

@@ -58,9 +58,9 @@ public final class SettingsTable {
                 .mapToObj(this::of);
     }
 
-    public OmsReply.SettingsPage page(int fromInstrument, int items, boolean wasForced) {
+    public OmsReply.SettingsPage page(int fromInstrument, int items) {
         List<Settings> page = from(fromInstrument).limit(items).toList();
-        return new OmsReply.SettingsPage(page, page.size() == items, lastPrices.get(WANTS) != 0, wasForced);
+        return new OmsReply.SettingsPage(page, page.size() == items, lastPrices.get(WANTS) != 0);
     }
 
     /** See {@link Settings.OfVenue#lacksLastPrices}. */
