@@ -17,3 +17,4 @@ A survivor of matching that lacks a halt or a resume stays refused: matching own
 **Cost.** Two comparisons for each receipt, and up to 8,192 rows for each matching group. An order's latency was not measured.
 
 **Tests.** `LostSettingsTest.aSoleGroupsSurvivorCanDoWithoutItsLastSettings`, `soCanASurvivorOfTheFirstOfTwoGroups`, `aSurvivorOfTheSecond*` and `aSurvivorOfMatching*`; `LostDirectivesTest`.
+The first was seen to fail if a sole group sends its settings to matching.

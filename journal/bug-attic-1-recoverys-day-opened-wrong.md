@@ -9,3 +9,4 @@ Found by a model that tested the fix of [cellar-1](bug-cellar-1-2-restore-onto-e
 **Cost.** If a midnight lies between the last kept entry and such a recovery, the recovery's own day has no statement either. The next day has.
 
 **Test.** `RestoredOntoEmptyLedgersTest`.
+It was seen to fail if a day's first entry is not checked.

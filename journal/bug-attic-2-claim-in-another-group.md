@@ -7,3 +7,4 @@ Found by a model that tested the fixes to recovery. A broker of two groups' acco
 **Fix.** It asks for both, at the cost of one more query for each group.
 
 **Test.** `RecoveredClaimsTest.aForcedAdmissionKeepsOneThatOnlyAnother*`.
+It was seen to fail if no other group is asked for its claims.

@@ -9,3 +9,4 @@ Found by a model that tested the fix of [vault-5](bug-vault-5-promotable-but-not
 **Cost.** After a restart, the keeper posts only once its replay has reached the ledger in every stream.
 
 **Test.** `ForcedWithAStandbyTest.aLedgerWithChanges*`.
+It was seen to fail if the keeper posts from any copy.

@@ -9,3 +9,4 @@ Found by a model that tested the fix of [vault-4](bug-vault-4-up-skips-the-wait-
 **Cost.** One more query in `setup` after a switchover.
 
 **Test.** `RestoreAfterASwitchoverTest`.
+It was seen to fail if a restore does not note the handover.

@@ -9,3 +9,4 @@ Found by a model that tested the fix of [cellar-1](bug-cellar-1-2-restore-onto-e
 **Cost.** If both are lost, or some changes were never published, even intact ledgers give no statement across a midnight between their last entry and the restore.
 
 **Test.** The second case of `RestoredOntoEmptyLedgersTest`.
+It was seen to fail if a ledger with a row from after the backup counts as proof.

@@ -19,3 +19,4 @@ Otherwise, and in every promotion, the jump is stored as `unproved`. A day that 
 Programs of 0.5.0 cannot read the new kind of gap.
 
 **Test.** `RestoredOntoEmptyLedgersTest`.
+It was seen to fail if every record counts as proved (cellar-1), and if a backup fills an `unproved` gap (cellar-2).

@@ -1,15 +1,14 @@
 # After a restore, a listing needs every group (cellar-9)
 
-Found by a model that tested the operator's tools.
+**Open.** Found by a model that tested the operator's tools.
 
 **How it shows.** After any restore, `change-tick` decides nothing while `oms-2` is away. Without the restore, `oms-1` relists.
 
-**Cause.** `GroupSettings.mayHaveLostChanges` takes the versions of a new generation for those of a forced admission. `add-instrument` and `add-asset` share that path.
+**Cause, from reading.** `GroupSettings.mayHaveLostChanges` takes the versions of a new generation for those of a forced admission. `add-instrument` and `add-asset` share that path.
 
-**Fix.** The first group says itself whether it has had a forced admission (`SettingsPage.wasForced`).
+**What failed.** Commit 1c515845 asked the other groups only if `oms-1` had had a forced admission. It was reverted, because a promotion can lose a listing in the same way ([spool-3](bug-spool-3-listing-after-a-promotion.md)).
+To count a leap only from the generation's start has that fault too, and also hides an admission from before the backup.
 
-**A wrong guess.** To count a leap only from the generation's start. A restore renumbers every version, so that would hide an admission from before the backup.
+**To try.** Have `oms-1` log that it has heard every group since its last recovery, or tell a backup's generation from a promotion's.
 
-**Cost.** One more field in a reply of rules 6.
-
-**Tests.** `InterruptedCommandsTest.afterARestoreTheFirstGroup*` and `aRestoreDoesNotHide*`.
+**Test.** `InterruptedCommandsTest.afterARestoreTheFirstGroup...` is expected to fail.

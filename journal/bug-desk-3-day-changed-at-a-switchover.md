@@ -21,3 +21,4 @@ A running keeper serves those rows to a recovery on any host. It names a stream'
 **Cost.** A restore refuses while it cannot read that ledger. `--without-standby` gives the ledger up, and it must then be emptied if it turns up. Reading a stopped keeper takes as much memory as running it.
 
 **Tests.** `UnpostedEntriesTest.aStatementWarns*`, `ContainersTest.aRestoreOnAnotherHost*`.
+The first was seen to fail if the restore does not copy the standby's rows.

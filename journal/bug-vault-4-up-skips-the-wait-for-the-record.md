@@ -19,3 +19,4 @@ Its host notes a finished handover, so that it need not ask again. A switchover 
 **Cost.** After a switchover, the first ledger needs the bus for one start if its host is new, or if 0.5.0 made the move.
 
 **Test.** `InterruptedMovesTest.nothingElseFinishes*`.
+It was seen to fail if the handover is never pending.

@@ -14,3 +14,4 @@ The keeper does not do that itself, since the ledger may be a last copy ([desk-3
 **Cost.** After a forced admission, the keeper needs a serving ledger before it confirms withdrawals again.
 
 **Test.** `ForcedWithAStandbyTest`.
+It was seen to fail if the keeper ignores that its requests end in an earlier life.
