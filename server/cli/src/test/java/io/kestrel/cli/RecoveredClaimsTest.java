@@ -68,7 +68,8 @@ class RecoveredClaimsTest {
             if (onlyInTheLedger) {
                 NodeConfig ledger = local.process("ledger-1").node();
                 String claims = "SELECT COUNT(*) FROM changes WHERE detail LIKE 'claim%'";
-                assertThat(Await.until(TestCluster.PATIENCE, () -> KeeperFaultsTest.number(ledger, claims) > 0)).isTrue();
+                assertThat(Await.until(TestCluster.PATIENCE, () -> KeeperFaultsTest.number(ledger, claims) > 0))
+                        .isTrue();
                 local.ok("stop oms-2-a");
             }
 

@@ -153,7 +153,8 @@ public final class Survivor {
                 }
             } else if (!oms.equals(group) && Streams.kind(group).equals("oms")) {
                 // It cannot be asked, but the ledgers and the bus have what it has published.
-                var published = new LostChanges(new Remains(cluster, false), Streams.changes(Streams.source(oms)), 0, Long.MAX_VALUE);
+                var published = new LostChanges(
+                        new Remains(cluster, false), Streams.changes(Streams.source(oms)), 0, Long.MAX_VALUE);
                 revoked.addAll(published.revoked());
                 claims.addAll(published.claims());
             } else if (!oms.equals(group) && others.isEmpty()) {

@@ -102,8 +102,9 @@ public final class Switchover {
     private void requireCurrentGeneration() {
         int generation = Generations.of(cluster.venue().groups().get(0).venue().lastReportId());
         if (generation > cluster.config().generation()) {
-            throw new KestrelException("nothing was changed, because the venue has been restored into generation " + generation
-                    + ", which " + cluster.file() + " lacks. Copy the cluster's file here from the site that serves");
+            throw new KestrelException("nothing was changed, because the venue has been restored into generation "
+                    + generation + ", which " + cluster.file()
+                    + " lacks. Copy the cluster's file here from the site that serves");
         }
     }
 
