@@ -17,4 +17,4 @@ A member that saw the last return also says where it went, so that an absent one
 
 **Cost.** From a return until the next reader's closing, each follower sends the leader two small calls a second, which do not enter the log. That closing can wait half a second for them.
 
-**Tests.** `ClockReturnsTest.soDoesOneWhoseLeaderWasStoppedWhileTheClocksWereBehind`, which was an expected failure, and the one after it.
+**Tests.** `ClockReturnsTest.soDoesOneWhoseLeaderWasStoppedWhileTheClocksWereBehind`, which was an expected failure. No test fails without the word on where the last return went: in the one after it, the absent member learns that from its replay.

@@ -8,6 +8,8 @@ Found by a model that tested the fixes to the record.
 
 **Fix.** It replays from the founding if the record has a receipt or result of that book by then. [Replaying for any earlier time](bug-spool-1-2-fixes-barred-past-books.md) refused too much.
 
+**Open.** If the record lacks those very rows, the book lacks their orders with no error. `RecordGapsTest.noBookIsGivenWhoseLostRows...` is expected to fail.
+
 **Cost.** Such a time now reads the group's record up to its first later result.
 
 **Test.** `RequestRecordTest.doesSoForTimesThatASlowClock...`, which was an expected failure.

@@ -256,6 +256,20 @@ final class RecordGapsTest {
         assertThat(bids(copy.catchUp(), earlierMs, false)).isEmpty();
     }
 
+    @Test
+    void noBookIsGivenWhoseLostRowsASlowClockPutsBeforeTheFounding() throws IOException {
+        venue = new TestVenue(1, 6);
+        venue.skewMs = -20_000;
+        var book = new PastBook(TestVenue.INSTRUMENTS.get(0), venue.timeMs - 10_000);
+        RequestRecord record = withoutWhatHappensIn(() -> rest(1), () -> {}).record();
+
+        KnownBug.expectFailure(
+                "shelf-4",
+                "to raise a throwable",
+                () -> assertThatThrownBy(() -> book.add(record, () -> {}, generation -> false))
+                        .isInstanceOf(NotRecordedException.class));
+    }
+
     /** Returns matching's time in the middle of what a restore loses. */
     private long loseATimeOfAFastClock(int rules) throws IOException {
         venue = new TestVenue(1, rules);
