@@ -17,4 +17,6 @@ If the remaining ledgers have restarted since the other went away, nobody knows 
 
 **Cost.** A ledger with a gap reads its list of gaps every 2 s. Rows that a stopped ledger is given from an older backup are in new backups only once it can be read.
 
-**Test.** The third backup of `SilentLedgerTest`, on real processes.
+**Test.** The last backup of `SilentLedgerTest`, on real processes.
+
+**Open.** The case with restarted ledgers is expected to fail in `SilentLedgerTest`, even after a backup has read the stopped one.

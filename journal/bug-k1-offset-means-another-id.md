@@ -46,3 +46,5 @@ the open case and is expected to fail. `BookmarksTest`, `KafkaClusterTest.aGroup
 
 Both cases are closed: [no offset gets a later ID](kafka-offsets.md), and the sightings are gone. The repair's case failed on the old code once its mark was taken off.
 `KafkaLostTailTest.anOffsetBehindTheFencesOfDeposedLeaders...` was seen to fail with the reservation left out.
+
+**Open.** An offset that a leader had seen resumed at exactly its ID in 0.4.0, and now gives repeats. `KafkaLostTailTest.anOffsetFromBeforeALostTail...` expects that demand to fail.

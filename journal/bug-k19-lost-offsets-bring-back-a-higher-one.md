@@ -45,3 +45,5 @@ The markers and `recall` are gone, and with them the two leads that were not sta
 **A reset with Kafka's own tools** writes one record, to `__consumer_offsets`. If a power cut takes it, every disk holds the same bytes as in a run without the reset, so the only cure is not to lose it.
 `register-consumer` therefore has that topic synced, or refuses, and a leader raises an alarm if a stock consumer has an offset there while it is not.
 `KafkaLostOffsetsTest.aResetWithKafkasOwnTools...` cuts the log where the broker says that it has synced it. The consumer resumes after ID 20 with the setting, and after 80 without. No real power was cut.
+
+**Open.** Unlike 0.4.0, a leader does not repeat such a reset that it has seen. `aResetThatALeaderHasSeenIsMadeAgain` is expected to fail.

@@ -80,3 +80,5 @@ Each failed with its fix taken out.
 | K23 | `KafkaLostTailTest.noOffsetOfALostTailSkips...`, restored and forced |
 
 `KafkaLivesTest` has the moves, and `ForcedOnKafkaTest` a real forced admission with its alarm. `RestoreOnNewKafkaTest` runs the command, and `KafkaConsumersUpgradeTest` the real 0.4.0.
+
+**Open.** Nothing is lost, but two older demands are expected to fail: that a forgotten name returns by itself, and that a consumer without a key opens under a leader of 0.4.0.

@@ -470,3 +470,19 @@ A model that wrote none of these changes read them, from 928d8fa5 through 1e27e3
 | `Wiretap` | **Slightly looser, rightly.** A cancel is now also excused if the deadline passed while the block was on its way. The simulator measures that time itself. What must be cancelled is unchanged |
 | R15, in `RecoveredReadersTest` | **Another demand, and as strict for the bug.** The commit must outlast the bus's 20 s without failing, and then succeed. It need no longer succeed while `oms-1` is away, which would confirm what can be lost |
 | `testing/audit` | Stricter for fees and for a Kafka trade's fields. **Slightly looser** in one bit: bit 5 is unchecked in the cancel of an order that has traded. FIX orders are resent over WebSocket, so none is resent in binary any more |
+
+That model then took the rows that were still looser. No other model has checked these changes, which only add demands.
+
+| Test | Now |
+| --- | --- |
+| J15, D2 | The old steps and assertions are back beside the new ones. They still fail, and are known issues |
+| K10 | Restored: a stock consumer gets the whole history where the blocked topic had no message |
+| K1, K19 | 0.4.0's demands are back, as expected failures. The first resumes after ID 196, not 200. The second resumes after 80, not 20 |
+| K21, K22 | That a name returns is an expected failure again. So is a keyless consumer under 0.4.0's leader, whose refusal had been demanded |
+| A keyless consumer in an upgrade | Restored: one reads and commits every result throughout `PreviousReleaseOnKafkaTest` |
+| `RebuiltAccountTest` | 300 s again. It took 93 s beside the whole suite, and 130 s on three shared cores |
+| Deadlines | **In part.** `DeadlinesTest` has slow processors beside its wrong clocks, and `InterfacesUnderFaultsTest` has deadlines over FIX. Random seeds with either fault still do not bound a forwarded deadline, and the audit's FIX sessions give none |
+| The optimising compiler | **In part.** `InterfacesUnderFaultsTest` has it too. All tests were not tried with it |
+| Six clusters at once, not ten | **Unchanged.** Ten never passed a whole run, and six replaced three. `verify`'s giving up is still unexplained |
+
+`SqliteTest` demanded that a ledger without order management gives its holdings. That is the rest of wires-6, and now an expected failure.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.StreamConsumer;
 import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -102,6 +103,24 @@ class KafkaLostOffsetsTest extends LoneBrokerScenario {
 
         assertThat(idBeforeFirstRecordOf("risk")).isEqualTo(resumedId);
         assertThat(cursorOf("risk")).isEqualTo(resumedId);
+    }
+
+    @Test
+    void aResetThatALeaderHasSeenIsMadeAgain() throws IOException {
+        register("seen");
+        commitOffset("seen", offsetAfterId0 + 80);
+        assertThat(firstLookOf(2)).contains(new BusCall.Cursor("seen", 80));
+        copy(OFFSETS);
+        commitOffset("seen", offsetAfterId0 + 20);
+        assertThat(firstLookOf(3)).contains(new BusCall.Cursor("seen", 20));
+
+        restartWithCopiesOf(OFFSETS);
+
+        assertThat(firstLookOf(4)).map(BusCall.Cursor::consumer).contains("seen");
+        KnownBug.expectFailure(
+                "K19",
+                "but was: 80L",
+                () -> assertThat(idBeforeFirstRecordOf("seen")).isEqualTo(20));
     }
 
     @Test

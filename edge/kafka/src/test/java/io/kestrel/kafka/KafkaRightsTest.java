@@ -87,8 +87,7 @@ class KafkaRightsTest extends LoneBrokerScenario {
         await(() -> leader.alarms().toString().contains(topic + ".from-101.life-1-0"), leader.alarms()::toString);
         expectFailure("K10", "id=100", () -> assertTopicIsHistoryThrough(300));
 
-        AclBinding alter = allow(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME, PatternType.LITERAL);
-        Brokers.await(admin.createAcls(List.of(alter)).all());
+        grantTheRightToAlter();
         await(() -> leader.alarms().isEmpty(), () -> "the alarm to end");
         assertTopicIsHistoryThrough(300);
     }
@@ -117,6 +116,17 @@ class KafkaRightsTest extends LoneBrokerScenario {
         readThrough(bus.read(STREAM, Chain.after(0)), 0, 100);
         assertThat(register("risk").consumers()).containsExactly(new BusCall.Cursor("risk", 0));
         assertThat(bus.audit(STREAM, TIMEOUT).fault()).isEmpty();
+
+        grantTheRightToAlter();
+        await(
+                () -> StockConsumer.readAll(kafka.bootstrap(), topic).id() == 100,
+                () -> "a stock consumer to be sent on");
+        assertTopicIsHistoryThrough(100);
+    }
+
+    private void grantTheRightToAlter() {
+        AclBinding alter = allow(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME, PatternType.LITERAL);
+        Brokers.await(admin.createAcls(List.of(alter)).all());
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.stream.Registry;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -212,6 +213,11 @@ public abstract class KafkaScenario {
             publish(leader, id);
             commit("fast", id);
         }
+        List<BusCall.Cursor> known = leader.consumers();
+        KnownBug.expectFailure(
+                "K22",
+                "risk",
+                () -> assertThat(known).map(BusCall.Cursor::consumer).contains("risk"));
         assertThat(register("risk").consumers()).contains(new BusCall.Cursor("risk", 0));
         assertThat(leader.notes()).anyMatch(note -> note.contains("run kestrel confirm-consumers"));
         assertThat(leader.awaitsConfirmedConsumers()).isTrue();

@@ -18,10 +18,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One seller fills every order that reaches the book, so its reports say when each did. */
+@Tag("production-flags")
 class InterfacesUnderFaultsTest {
     private static final long FUNDS = 1_000_000_000_000L;
 

@@ -1,12 +1,14 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.kafka.KafkaBus;
 import io.kestrel.kafka.LocalKafka;
 import io.kestrel.operations.Cluster;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,8 +45,11 @@ class KafkaConsumersUpgradeTest {
             old.runProgram(consumer, Cluster.fileIn(test.dir()).toString()).lines();
             try (Cluster cluster = test.open();
                     var keyless = new KafkaBus(cluster.kafka(), List.of(RESULTS))) {
-                assertThat(catchThrowable(() -> keyless.register(RESULTS, "risk", Duration.ofSeconds(5))))
-                        .hasMessageContaining("until its group is upgraded");
+                KnownBug.expectFailure(
+                        "K22",
+                        "until its group is upgraded",
+                        () -> assertThatCode(() -> keyless.register(RESULTS, "risk", Duration.ofSeconds(5)))
+                                .doesNotThrowAnyException());
                 assertThat(catchThrowable(() -> cluster.bus().register(RESULTS, "new", Duration.ofSeconds(10))))
                         .hasMessageContaining("matching-1-a has yet to be upgraded");
 

@@ -6,11 +6,18 @@ import static io.kestrel.cli.Upgrades.awaitPublished;
 import static io.kestrel.cli.Upgrades.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Message;
+import io.kestrel.client.StreamConsumer;
+import io.kestrel.kafka.KafkaBus;
 import io.kestrel.kafka.LocalKafka;
+import io.kestrel.operations.Cluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,7 +33,15 @@ class PreviousReleaseOnKafkaTest {
                 TestCluster local = new TestCluster(dir)) {
             kafka.startAll(false, "");
             Upgrades.create(old, local, " --kafka " + kafka.bootstrap());
-            try (OpenEndedLoad load = new OpenEndedLoad(local, 2_000)) {
+            old.ok(local, "register-consumer --stream results-1 keyless");
+            try (OpenEndedLoad load = new OpenEndedLoad(local, 2_000);
+                    Cluster cluster = local.open();
+                    var bus = new KafkaBus(cluster.kafka(), List.of("results-1"));
+                    var keyless = StreamConsumer.open(bus, "results-1", "keyless")) {
+                // Each awaitPublished waits for its commits too.
+                AtomicBoolean over = new AtomicBoolean();
+                var reading =
+                        CompletableFuture.runAsync(() -> commitAll(keyless, over), job -> new Thread(job).start());
                 for (String node : List.of("gateway-1", "ledger-1", "oms-1-a", "matching-1-a")) {
                     local.ok("restart " + node);
                 }
@@ -47,10 +62,25 @@ class PreviousReleaseOnKafkaTest {
                     awaitPublished(local, load);
                 }
                 assertThat(awaitAgreement(local, load).nodes()).noneMatch(node -> old.runsIn(node.pid()));
+                over.set(true);
+                assertThat(reading).succeedsWithin(TestCluster.PATIENCE);
                 load.finishAndCheck();
             }
             assertThat(local.ok("balances --account 20").get(1)).startsWith("20,0,600,0");
             verify(local);
+        }
+    }
+
+    private static void commitAll(StreamConsumer consumer, AtomicBoolean over) {
+        long lastId = 0;
+        while (!over.get()) {
+            List<Message> messages = consumer.poll(Duration.ofMillis(200));
+            for (Message message : messages) {
+                assertThat(message.id()).isEqualTo(++lastId);
+            }
+            if (!messages.isEmpty()) {
+                consumer.commit(lastId);
+            }
         }
     }
 }

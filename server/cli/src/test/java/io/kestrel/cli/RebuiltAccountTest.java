@@ -49,7 +49,7 @@ class RebuiltAccountTest {
     private final SplittableRandom random = new SplittableRandom(59);
 
     @Test
-    @Timeout(600)
+    @Timeout(300)
     @SuppressWarnings("try") // The first drop copy leaves before the late one takes its session ID.
     void theTraderAWatcherDropCopiesAndTheApiAgreeWithTheVenue(@TempDir Path folder) throws Exception {
         try (var test = new TestCluster(folder.resolve("cluster"));

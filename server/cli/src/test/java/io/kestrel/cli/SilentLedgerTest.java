@@ -7,6 +7,7 @@ import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +44,11 @@ class SilentLedgerTest {
 
             Files.move(dir.resolve("away"), folder);
             local.ok(backup + dir.resolve("sure"));
+
+            // That backup has shown that this ledger has no row of the gap that the others lack.
+            Files.move(folder, dir.resolve("away"));
+            KnownBug.expectFailure("J15", "may lack rows of", () -> local.ok(backup + dir.resolve("shown")));
+            Files.move(dir.resolve("away"), folder);
 
             // One that pauses and answers again must be asked anew.
             do {

@@ -81,6 +81,13 @@ class ClockReturnsTest {
     }
 
     @Test
+    void norDoesItIfOnlyTheProcessesHaveRestarted() {
+        restartUnderClocksThatAreBehind(SimHost::crash);
+        KnownBug.expectFailure(
+                "D2", "Expecting empty", () -> assertThat(closingsMs()).isEmpty());
+    }
+
+    @Test
     void ifOnlyTheProcessesHaveRestartedAReaderVoidsTheClosingOnceTheClocksAreSet() {
         restartUnderClocksThatAreBehind(SimHost::crash);
         jump(DAY_MS);

@@ -58,6 +58,10 @@ class KafkaLostTailTest extends LoneBrokerScenario {
                 .allSatisfy(name -> assertThat(idBeforeFirstRecordOf(name))
                         .isBetween(100L, 200L)
                         .isEqualTo(cursorOf(name)));
+        KnownBug.expectFailure(
+                "K1",
+                "expected: 200L",
+                () -> assertThat(idBeforeFirstRecordOf("seen")).isEqualTo(200));
     }
 
     @Test
