@@ -112,8 +112,12 @@ class ApiOutageTest {
 
             test.ok("rotate secret add");
             test.ok("rotate secret use");
-            assertThat(api.post("keys", admin, "{'account':1,'scope':'trade','serial':1}"))
-                    .isEqualTo(403);
+            String key = "{'account':1,'scope':'trade','serial':1}";
+            // The replica issues it until it has read the changed secrets.
+            assertThat(Await.value(
+                            TestCluster.PATIENCE,
+                            () -> Optional.of(api.post("keys", admin, key)).filter(status -> status != 200)))
+                    .contains(403);
         }
     }
 
