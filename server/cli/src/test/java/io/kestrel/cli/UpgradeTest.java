@@ -91,6 +91,13 @@ class UpgradeTest {
         }
     }
 
+    @Nested
+    class From060 extends From {
+        From060() {
+            super(new Release("0.6.0", Set.of(), "9-2", "payout", true));
+        }
+    }
+
     @TempDir
     Path dir;
 
