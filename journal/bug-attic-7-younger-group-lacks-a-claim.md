@@ -11,3 +11,4 @@ Copying only oms-1's claims in `setup` would have missed an old group that gets 
 **Cost.** Two more queries to each group when accounts are added to a venue with several. Under rules 5, which are frozen, nothing is copied, and the group gets the claim at the key's next logon.
 
 **Test.** `RecoveredClaimsTest.aRestoreKeepsOneInAGroupThatIsYoungerThanTheBackup`.
+No test shows what is left under rules 5. One without a restore failed in its setup, since a broker cannot log on before all its accounts exist.

@@ -20,3 +20,4 @@ A restore of the whole venue had the same hole, and does the same. If no ledger 
 So restoring the later backup onto a host whose ledgers were all emptied can still change that day.
 
 **Tests.** `RestoredOntoEmptyLedgersTest.aLaterBackupChangesNoDayThroughAnEmptiedLedger` and `norWhen*`.
+No test shows what is left. In one try with both ledgers emptied, the day's statement failed with `nothing proves otherwise`, which LED-11 allows. A ledger that outlives the restore on another host was not tried.

@@ -9,3 +9,4 @@ Found by a model that tested the operator's tools. The old site returned with it
 **Cost.** One small file. A ledger that last ran on 0.5.0 lacks it, and still depends on the host's note.
 
 **Test.** `GivenUpArchiveTest.alsoOnAHostThatHasKeptOnlyItsDataDisks`.
+`GivenUpArchiveTest.alsoIfThoseDisksHaveNoCountOfMoves` shows what is left, as an expected failure.

@@ -9,3 +9,4 @@ Found by a model that tested the fix of [attic-2](bug-attic-2-claim-in-another-g
 **Cost.** The command then reads that group's whole history of changes. What only its stopped members have is not seen.
 
 **Test.** The first case of `RecoveredClaimsTest.aForcedAdmissionKeepsOneThatOnlyAnother*`. It does not cover revocations.
+`RecoveredClaimsTest.aForcedAdmissionKeepsOneThatOnlyAStoppedGroupHas` shows what is left, as an expected failure.

@@ -10,9 +10,11 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A broker's first logon shuts trade keys out, and no recovery lets them in again. */
 class RecoveredClaimsTest {
     private static final String CLAIM = "claim accounts 1-5 for broker key 1";
+    private static final String LET_IN = "type of {\"type\":\"logged_on\"";
 
     @TempDir
     private Path dir;
@@ -60,11 +63,7 @@ class RecoveredClaimsTest {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
             Disks disks = new Disks(local, dir);
             Path stale = disks.copyOf("oms-1-a");
-            local.ok("stop bus-1-a");
-            claim(local, "1-20");
-            local.ok("stop oms-1-a");
-            local.ok("start bus-1-a");
-            local.leaderOf("bus-1");
+            claimUnpublishedBy(local, List.of("oms-1-a"));
             if (onlyInTheLedger) {
                 NodeConfig ledger = local.process("ledger-1").node();
                 String claims = "SELECT COUNT(*) FROM changes WHERE detail LIKE 'claim%'";
@@ -75,6 +74,18 @@ class RecoveredClaimsTest {
 
             disks.force("oms-1-a", stale);
             assertClaimed(local);
+        }
+    }
+
+    @Test
+    void aForcedAdmissionKeepsOneThatOnlyAStoppedGroupHas() throws Exception {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
+            Disks disks = new Disks(local, dir);
+            Path stale = disks.copyOf("oms-1-a");
+            claimUnpublishedBy(local, List.of("oms-1-a", "oms-2-a"));
+
+            disks.force("oms-1-a", stale);
+            KnownBug.expectFailure("latch-3", LET_IN, () -> assertClaimed(local));
         }
     }
 
@@ -97,6 +108,17 @@ class RecoveredClaimsTest {
             local.ok(addAccounts);
             assertClaimed(local, 21);
         }
+    }
+
+    /** The bus is away for the logon, and returns once these nodes have stopped. */
+    private static void claimUnpublishedBy(TestCluster local, List<String> nodes) throws IOException {
+        local.ok("stop bus-1-a");
+        claim(local, "1-20");
+        for (String node : nodes) {
+            local.ok("stop " + node);
+        }
+        local.ok("start bus-1-a");
+        local.leaderOf("bus-1");
     }
 
     private static void claim(TestCluster local) throws IOException {
