@@ -40,3 +40,13 @@ One run each, on 8-core virtual machines unless the row says otherwise.
 | The same on 32 cores | None | 0.21 s, 1.40 s | 58 of 58 |
 | `--groups 2 --rate 2000 --seed 6101`, on 32 cores | None | 0.13 s, 2.11 s | 58 of 58 |
 | `--replicas 5 --tls --seed 6203`, on 32 cores | None | 0.11 s, 0.64 s | 58 of 58 |
+
+## The audits of 0.6.0
+
+One run each, at `--rate 800`, on a busy machine.
+
+| Code | `audit/run` with | Cores | Breaches | Planted faults caught |
+| --- | --- | --- | --- | --- |
+| 1e27e3ea | `--groups 2 --deadline-ms 300 --cuts` | 4, shared | Promise 3: 5.75 s after a crash of all, of which the new leader took 3.8 s to lead; 5.4 s after a cut | 62, and 4 not tried |
+| f93d7401 | The same | 10 | None | 66 of 66 |
+| f93d7401 | `--kafka ... --brokers ...`, with the manual's broker settings | 7 | None | 66 of 66 |

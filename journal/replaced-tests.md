@@ -486,3 +486,14 @@ That model then took the rows that were still looser. No other model has checked
 | Six clusters at once, not ten | **Unchanged.** Ten never passed a whole run, and six replaced three. `verify`'s giving up is still unexplained |
 
 `SqliteTest` demanded that a ledger without order management gives its holdings. That is the rest of wires-6, and now an expected failure.
+
+## A last reading
+
+A model that wrote none of them read the changes to tests from 1e27e3ea to f93d7401.
+
+| Test | Verdict |
+| --- | --- |
+| Those of 30cbfb5b | As strict or stricter |
+| `MarketsTest`, for ribs-6 | Demands less. Equal lots and cash from a Java or binary client still mean a buy by cash alone, and are reduced |
+| `FixSessionTest`, for stored deadlines | Looser alone, and about as strict with `TraderPortTest`. Neither covers the wiring in `FixConnection` |
+| `Wiretap`, and the simulator's healing | Slightly looser, with good reason |

@@ -390,7 +390,7 @@ public final class Node {
             } else if (message instanceof NodeMessage.Watch watch) {
                 detour.onWatch(session.link.identity(), watch.stranded());
                 if (watch.steadyMs() != 0) {
-                    session.transit.onReading(watch.steadyMs(), platform.nanoTime());
+                    session.transit.onReading(watch.steadyMs(), session.heardNs);
                 }
                 lateCopies.onWatch(session);
                 lead.onWatch(session);

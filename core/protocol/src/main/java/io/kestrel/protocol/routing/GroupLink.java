@@ -278,7 +278,7 @@ public final class GroupLink {
         }
 
         private void probe(Link link, boolean stranded) {
-            send(link, new NodeMessage.Watch(stranded, Math.floorDiv(platform.nanoTime(), 1_000_000)));
+            send(link, new NodeMessage.Watch(stranded, Math.floorDiv(probedNs, 1_000_000)));
         }
 
         boolean isRefused() {

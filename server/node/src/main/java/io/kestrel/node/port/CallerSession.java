@@ -54,7 +54,9 @@ public final class CallerSession {
     /** A gateway's batches that are waiting for room in the log. */
     public final Deque<Batch> batches = new ArrayDeque<>();
 
-    long heardNs;
+    /** When its latest frame arrived. */
+    public long heardNs;
+
     boolean watching;
 
     /** What a watcher was last told of the lead. */
