@@ -54,9 +54,7 @@ public final class CallerSession {
     /** A gateway's batches that are waiting for room in the log. */
     public final Deque<Batch> batches = new ArrayDeque<>();
 
-    /** When its latest frame arrived. */
-    public long heardNs;
-
+    long heardNs;
     boolean watching;
 
     /** What a watcher was last told of the lead. */
