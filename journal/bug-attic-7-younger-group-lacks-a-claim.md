@@ -1,5 +1,7 @@
 # attic-7: a group that is younger than the backup does not get a broker's claim
 
+**Fixed, except after a forced admission under rules 5.**
+
 Found by a model that tested the recovery fixes. After a backup, a second order-management group and its accounts were added, and their broker logged on. The backup was restored, and the accounts were added again, as the manual says.
 The restore named the claim and `history` showed it. Yet a trade key of those accounts logged on, and its order was accepted. This breaks BRK-2.
 
@@ -8,7 +10,24 @@ The restore named the claim and `history` showed it. Yet a trade key of those ac
 **Fix.** `add-accounts` first copies, from every group, the claims that cover the new accounts (`GroupClaims`, and the call `CopyClaim` of rules 6).
 Copying only oms-1's claims in `setup` would have missed an old group that gets such accounts.
 
-**Cost.** Two more queries to each group when accounts are added to a venue with several. Under rules 5, which are frozen, nothing is copied, and the group gets the claim at the key's next logon.
+**Under rules 5** the first fix asked no group, so the bug still showed in a restored venue whose gateways held the new rules back. But this release answers `GetClaims` under any rules, and the younger group starts with rules 6.
+So every group is asked now. One that is under rules 5 and lacks the claim cannot take it, and `add-accounts` refuses.
 
-**Test.** `RecoveredClaimsTest.aRestoreKeepsOneInAGroupThatIsYoungerThanTheBackup`.
-No test shows what is left under rules 5. One without a restore failed in its setup, since a broker cannot log on before all its accounts exist.
+| Other option | Why not |
+| --- | --- |
+| Ask a leader of 0.5.0 too, and take its refusal as "none" | Tried. It closes the link, so `add-accounts` failed after 30 s. A group with such a member is not asked |
+| Refuse all new accounts until the upgrade has finished | An upgrade alone cannot cause the bug: a broker logs on only once all its key's accounts exist, even for a part of them |
+
+**Cost.** Three more queries to each group when accounts are added to a venue with several. Under rules 5 each member is also asked for its release, and a frozen one costs 2 s.
+
+**Left.** A forced admission under rules 5 forgets a claim that its survivor lacks, even if another group has it. Those rules are frozen and have no entry that could carry one, and the new rules cannot start without a leader.
+The accounts that the group already has are then open to trade keys until the broker logs on again. No fix was tried. `setup`, which ends an upgrade, could copy the claims, but that would only shorten the time.
+
+**Tests.** In `RecoveredClaimsTest`:
+
+| Test | Shows |
+| --- | --- |
+| `aRestoreKeepsOneInAGroupThatIsYoungerThanTheBackup` | The first fix |
+| `alsoWhileTheRestoredVenueHasTheFifthRules` | The second. Without it the trade key logged on |
+| `aGroupThatCannotLearnOfOne*` | The refusal, and what is left as an expected failure |
+| `anUpgradeAlone*` | That an upgrade alone does not lead here, and that accounts can be added during one |

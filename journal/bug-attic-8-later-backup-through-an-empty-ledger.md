@@ -1,5 +1,7 @@
 # attic-8: a later backup changes a finished day through an emptied ledger
 
+**Fixed, except on a host that has lost its plans.**
+
 Found by a model that tested the recovery fixes. A venue with two ledgers lost every disk, and an older backup was restored. After the restore's day had ended, ledger-1 lost its database, and was given a later backup with `restore --record-only`.
 That day's statement gained a trade, a withdrawal and two `restore` lines. It exited with 0 both times, and `verify` passed. This breaks LED-11, and is a remainder of cellar-2.
 
@@ -16,8 +18,15 @@ A restore of the whole venue had the same hole, and does the same. If no ledger 
 
 **Cost.** Plans have one more field. A host that has neither a ledger to ask nor the plan needs a copy of the plan for a backup from before the last restore.
 
-**Left.** A restore of the whole venue goes only by the ledgers that it can read, and those on other hosts are stopped then. It does not go by plans, so that emptied ledgers can still be given any backup whole.
-So restoring the later backup onto a host whose ledgers were all emptied can still change that day.
+**A ledger on another host** is stopped during a restore of the whole venue, so the bug still showed there: the emptied ledger got the later backup whole, and the day gained the withdrawal.
+Such a restore now refuses if this host's plans show that rows of the backup were given up, no ledger says which, and one on another host is silent. If all ledgers are here and empty, they get the backup whole, and the day fails, which LED-11 allows.
 
-**Tests.** `RestoredOntoEmptyLedgersTest.aLaterBackupChangesNoDayThroughAnEmptiedLedger` and `norWhen*`.
-No test shows what is left. In one try with both ledgers emptied, the day's statement failed with `nothing proves otherwise`, which LED-11 allows. A ledger that outlives the restore on another host was not tried.
+| Other option | Why not |
+| --- | --- |
+| Cut the backup by the plans, and go on | An operator who has restored the wrong backup and wiped every ledger would lose its rows, as in crate-2 |
+| Refuse whenever the new generation is not the backup's next | `--generation` may skip numbers, so an ordinary restore onto new hosts would wait for ledgers that have nothing |
+
+**Left.** A host that has lost `generations/` as well as its ledger's database knows of no earlier restore, and the day can still change. The cluster's file cannot tell it, since writing the plan raises its generation.
+
+**Tests.** `RestoredOntoEmptyLedgersTest.aLaterBackupChangesNoDayThroughAnEmptiedLedger`, `norWhen*` and `ledgersThatAreAllEmpty*`.
+`ContainersTest.aLaterBackupChangesNoDay*` failed without the refusal. `ContainersTest.norOnAHostThatHasLostTheEarlierPlan` shows what is left, as an expected failure.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.operations.Cluster;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,28 @@ class ContainersTest {
                                 "transfer payout",
                                 "withdrawal",
                                 "its entries add up"));
+    }
+
+    @Test
+    void aLaterBackupChangesNoDayWhileTheLedgerThatHasItIsOnAnotherHost() throws IOException {
+        inANamespace(
+                "bash",
+                "later-backup.sh kept",
+                (printed, witnesses) -> assertThat(String.join("\n", printed))
+                        .contains("the day is unchanged")
+                        .containsSubsequence("ledger-2", "2.plan", "restore exited with 1"));
+    }
+
+    @Test
+    void norOnAHostThatHasLostTheEarlierPlan() throws IOException {
+        inANamespace(
+                "bash",
+                "later-backup.sh lost",
+                (printed, witnesses) -> KnownBug.expectFailure(
+                        "attic-8",
+                        "payout",
+                        () -> assertThat(printed.stream().filter(line -> line.matches("[<>] .*")))
+                                .isEmpty()));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Broker;
 import io.kestrel.client.BrokerListener;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A broker's first logon shuts trade keys out, and no recovery lets them in again. */
 class RecoveredClaimsTest {
     private static final String CLAIM = "claim accounts 1-5 for broker key 1";
+    private static final String ADD_TO_THE_SECOND = "add-accounts --from 21 --to 25 --oms-group 2";
     private static final String LET_IN = "type of {\"type\":\"logged_on\"";
 
     @TempDir
@@ -92,10 +94,9 @@ class RecoveredClaimsTest {
     @Test
     void aRestoreKeepsOneInAGroupThatIsYoungerThanTheBackup() throws Exception {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
-            String addAccounts = "add-accounts --from 21 --to 25 --oms-group 2";
             local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
             local.ok("add-group oms");
-            local.ok(addAccounts);
+            local.ok(ADD_TO_THE_SECOND);
             // So the gateways know the new group.
             local.ok("down");
             local.ok("up");
@@ -105,8 +106,85 @@ class RecoveredClaimsTest {
             assertThat(local.ok("restore --accept-data-loss --from " + dir.resolve("backup")))
                     .anyMatch(line -> line.contains("claim accounts 21-25"));
             local.ok("up");
-            local.ok(addAccounts);
+            local.ok(ADD_TO_THE_SECOND);
             assertClaimed(local, 21);
+        }
+    }
+
+    @Test
+    void alsoWhileTheRestoredVenueHasTheFifthRules() throws Exception {
+        PreviousRelease old = new PreviousRelease("0.5.0");
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
+            Upgrades.create(old, local, " --replicas 1");
+            old.ok(local, "backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            for (String command : List.of("add-group oms", ADD_TO_THE_SECOND, "down", "up")) {
+                old.ok(local, command);
+            }
+            claim(local, "21-25");
+            local.ok("down");
+            local.ok("restore --accept-data-loss --from " + dir.resolve("backup"));
+            startUnderTheFifthRules(local);
+
+            local.ok(ADD_TO_THE_SECOND);
+
+            assertClaimed(local, 21);
+        }
+    }
+
+    @Test
+    void aGroupThatCannotLearnOfOneUnderTheFifthRulesGetsNoneOfItsAccounts() throws Exception {
+        PreviousRelease old = new PreviousRelease("0.5.0");
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
+            Upgrades.create(old, local, " --replicas 1 --oms-groups 2");
+            Disks disks = new Disks(local, dir);
+            Path stale = disks.copyOfStopped("oms-2-a");
+            old.ok(local, "up");
+            old.ok(local, ADD_TO_THE_SECOND);
+            claim(local, "19-25");
+            local.ok("down");
+            startUnderTheFifthRules(local);
+            disks.force("oms-2-a", stale);
+
+            local.run(ADD_TO_THE_SECOND).failedWith(1, "a broker has claimed accounts 19-25, and oms-2 needs");
+
+            local.ok("up");
+            Upgrades.awaitNewestRules(local, "oms-2");
+            // The group had this account all along.
+            KnownBug.expectFailure("attic-7", LET_IN, () -> assertClaimed(local, 20));
+            assertThat(local.ok(ADD_TO_THE_SECOND)).containsExactly("added 5 accounts");
+            assertClaimed(local, 21);
+        }
+    }
+
+    /** The gateways stay away, which holds the new rules back. */
+    private static void startUnderTheFifthRules(TestCluster local) throws IOException {
+        for (String node : List.of("bus-1-a", "matching-1-a", "oms-1-a", "oms-2-a", "ledger-1")) {
+            local.ok("start " + node);
+        }
+        local.ok("setup");
+        assertThat(rulesOfTheFirstGroup(local)).isEqualTo(5);
+    }
+
+    @Test
+    void anUpgradeAloneLeavesNoClaimWithoutItsAccountsAndRefusesNone() throws Exception {
+        PreviousRelease old = new PreviousRelease("0.5.0");
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
+            Upgrades.create(old, local, " --replicas 1 --oms-groups 2");
+            claim(local);
+            assertThatThrownBy(() -> claim(local, "20-22", BrokerOptions.DEFAULT.withAccounts(20, 20)))
+                    .hasMessageContaining("there is no account 21");
+
+            local.ok("add-accounts --from 21 --to 22");
+            local.ok("stop oms-1-a");
+            local.ok("start oms-1-a");
+            assertThat(rulesOfTheFirstGroup(local)).isEqualTo(5);
+            local.ok("add-accounts --from 23 --to 24");
+        }
+    }
+
+    private static int rulesOfTheFirstGroup(TestCluster local) throws IOException {
+        try (Cluster cluster = local.open()) {
+            return cluster.venue().groups().get(0).venue().rulesVersion();
         }
     }
 
@@ -126,12 +204,16 @@ class RecoveredClaimsTest {
     }
 
     private static void claim(TestCluster local, String accounts) throws IOException {
+        claim(local, accounts, BrokerOptions.DEFAULT);
+    }
+
+    private static void claim(TestCluster local, String accounts, BrokerOptions options) throws IOException {
         try (Cluster cluster = local.open()) {
             Broker.connect(
                             cluster.config().gatewayAddresses(),
                             Keys.parse(local.ok("key broker " + accounts).get(0)),
                             Tls.NONE,
-                            BrokerOptions.DEFAULT,
+                            options,
                             new BrokerListener() {})
                     .close();
         }

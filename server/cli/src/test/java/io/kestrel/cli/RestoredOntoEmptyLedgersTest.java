@@ -102,6 +102,25 @@ class RestoredOntoEmptyLedgersTest {
     }
 
     @Test
+    void ledgersThatAreAllEmptyGetItWholeAndTheDayFails(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            String restoresDay = restoreTheOlderOfTwoBackups(local, dir);
+
+            local.ok("down");
+            new Disks(local, dir).erase("ledger-1");
+            new Disks(local, dir).erase("ledger-2");
+            local.ok("restore --bus-lost --accept-data-loss --generation 3 --from " + dir.resolve("new"));
+            local.ok("up");
+            local.ok("repair-bus --consumers-from " + dir.resolve("new"));
+
+            local.run(restoresDay).failedWith(1, "and nothing proves otherwise");
+            assertThat(KeeperFaultsTest.number(
+                            local.process("ledger-1").node(), "SELECT COUNT(*) FROM changes WHERE name = 'payout'"))
+                    .isPositive();
+        }
+    }
+
+    @Test
     void norWhenOnlyThePlanShowsWhatWasGivenUp(@TempDir Path dir) throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
             String restoresDay = restoreTheOlderOfTwoBackups(local, dir);
@@ -121,6 +140,34 @@ class RestoredOntoEmptyLedgersTest {
             local.ok("up");
 
             assertThat(local.ok(restoresDay)).isEqualTo(given);
+        }
+    }
+
+    @Test
+    void norWhenThatIsThePlanOfAPromotion(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
+            // It is confirmed only once the standby has it.
+            local.ok("withdraw --account 1 --asset 0 --amount 300 --id payout");
+            local.ok("stop keeper-standby");
+            local.ok("deposit --account 1 --asset 0 --amount 555 --id given-up");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("new"));
+            local.ok("down");
+            local.ok(SitesTest.PROMOTE + "standby");
+            String promotionsDay = statementOfADayThatEndsNow();
+            List<String> given = local.ok(promotionsDay);
+            assertThat(given).anyMatch(line -> line.contains("payout")).noneMatch(line -> line.contains("given-up"));
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("since"));
+            local.ok("stop ledger-standby-1");
+            new Disks(local, dir).erase("ledger-standby-1");
+
+            local.ok("restore --record-only --from " + dir.resolve("new"));
+            local.ok("restore --record-only --from " + dir.resolve("since"));
+            local.ok("start ledger-standby-1");
+            local.ok("await ledger-standby-1");
+
+            assertThat(local.ok(promotionsDay)).isEqualTo(given);
+            local.ok("verify");
         }
     }
 

@@ -1,12 +1,14 @@
 package io.kestrel.operations.recovery;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.protocol.Generations;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -20,6 +22,28 @@ record GivenUpRows(Cluster cluster, Backup backup) {
     /** For a restore of the whole venue, which starts the record anew if no ledger has it. */
     Limit byLedgers(String stream) throws IOException {
         return askLedgers(stream).orElse(new Limit(lastIdOf(stream), Optional.empty()));
+    }
+
+    /** Refuses a restore of the whole venue that would bring back such rows, while one of the other ledgers cannot say so. */
+    void requireKnown(String stream, Plan plan, List<NodeConfig> others) throws IOException {
+        Optional<Plan> closer = closerOf(stream, plan.generation() - 1)
+                .filter(earlier -> lastKeptId(stream, earlier) < lastIdOf(stream));
+        if (closer.isEmpty() || askLedgers(stream).isPresent()) {
+            return;
+        }
+        for (NodeConfig ledger : others) {
+            try {
+                LedgerRecord.endIn(cluster, ledger, stream);
+            } catch (KestrelException e) {
+                throw new KestrelException(
+                        "an earlier restore has given up rows of " + stream + " that this backup has, and "
+                                + ledger.name() + " may have finished days without them: " + e.getMessage()
+                                + "\nNothing was changed. Restore that ledger's host first, and start the ledger. If no ledger has"
+                                + " the record any more, remove generations/" + closer.get().generation()
+                                + ".plan from beside the cluster's file.",
+                        e);
+            }
+        }
     }
 
     /** For a venue that goes on as it is. */
@@ -48,9 +72,7 @@ record GivenUpRows(Cluster cluster, Backup backup) {
         }
     }
 
-    /** The latest plan that found the record in the backup's range of IDs, or before it, is the one that closed that range. */
     private long askPlans(String stream) throws IOException {
-        long lastId = lastIdOf(stream);
         GenerationRecord generations = new GenerationRecord(cluster.file());
         long latest = generations.highest();
         if (generations.planOf(latest).isEmpty()) {
@@ -60,14 +82,25 @@ record GivenUpRows(Cluster cluster, Backup backup) {
                             + " that gave up. Nothing was changed; start a ledger that has the record, use a later backup, or copy"
                             + " generations/*.plan from beside the cluster's file on the host that restored it");
         }
+        return closerOf(stream, latest).map(plan -> lastKeptId(stream, plan)).orElse(lastIdOf(stream));
+    }
+
+    /** The latest plan that found the record in the backup's range of IDs, or before it, is the one that closed that range. */
+    private Optional<Plan> closerOf(String stream, long latest) throws IOException {
+        GenerationRecord generations = new GenerationRecord(cluster.file());
         for (long generation = latest; generation > backup.manifest().generation(); generation--) {
             Optional<Plan> plan = generations.planOf(generation).filter(Plan::losesData);
             Optional<Long> endId = plan.flatMap(found -> found.recordEndOf(stream));
-            if (endId.isPresent() && Generations.of(endId.get()) <= Generations.of(lastId)) {
-                return plan.orElseThrow().recordUnproved() ? Math.min(endId.get(), lastId) : lastId;
+            if (endId.isPresent() && Generations.of(endId.get()) <= Generations.of(lastIdOf(stream))) {
+                return plan;
             }
         }
-        return lastId;
+        return Optional.empty();
+    }
+
+    private long lastKeptId(String stream, Plan closer) {
+        long lastId = lastIdOf(stream);
+        return closer.recordUnproved() ? Math.min(closer.recordEndOf(stream).orElseThrow(), lastId) : lastId;
     }
 
     private long lastIdOf(String stream) {

@@ -134,6 +134,14 @@ public final class LedgerRestorer {
         });
     }
 
+    void requireGivenUpRowsKnown(Plan plan) throws IOException {
+        for (String stream : streams()) {
+            List<NodeConfig> others = new ArrayList<>(Ledgers.posting(config, stream));
+            others.removeAll(stopped);
+            givenUp.requireKnown(stream, plan, others);
+        }
+    }
+
     /** Statements would lack the trades of a group that is left out. */
     void requireEveryGroupInTheFile() throws IOException {
         forEachStream((name, stream, database) -> {

@@ -163,19 +163,15 @@ public final class Promotion {
                         List.of(),
                         false,
                         true,
-                        recordEndsIn(new Backup(folder, manifest)))
+                        recordEndsIn(cut))
                 .write(folder.resolve("plan"));
         writeReport(cut, folder, next);
     }
 
-    private List<Plan.RecordEnd> recordEndsIn(Backup cut) throws IOException {
-        List<Plan.RecordEnd> ends = new ArrayList<>();
-        for (String stream : Ledgers.streams(cluster.config())) {
-            String sender = new Wiring(cluster.config()).senderOf(stream);
-            ends.add(new Plan.RecordEnd(
-                    stream, cut.positionsOf(sender).output(stream).last().id()));
-        }
-        return ends;
+    private List<Plan.RecordEnd> recordEndsIn(FinalCut cut) {
+        return Ledgers.streams(cluster.config()).stream()
+                .map(stream -> new Plan.RecordEnd(stream, cut.lastKeptId(stream)))
+                .toList();
     }
 
     private static Position startOf(long generation) {

@@ -67,6 +67,9 @@ public final class Restorer {
         LedgerRestorer ledgers = new LedgerRestorer(old, backup, report);
         ledgers.requireUnspent(plan);
         ledgers.requireEveryGroupInTheFile();
+        if (!isPromotion()) {
+            ledgers.requireGivenUpRowsKnown(plan);
+        }
         new PlanAge(old, plan).requireCurrent();
         // The file comes first: from here on, no node on this machine starts on a folder of the old generation.
         generations.reserve(plan);

@@ -84,6 +84,12 @@ public final class FinalCut implements AutoCloseable {
         return List.copyOf(revoked);
     }
 
+    /** The last of the lost site's own messages in a stream, whatever {@link #settle} adds. Zero if its sender is younger than the copy. */
+    public long lastKeptId(String stream) {
+        Positions sender = cut.get(Copy.senderOf(stream));
+        return sender == null ? 0 : sender.output(stream).last().id();
+    }
+
     /** Delivers what is between the groups, under the IDs of a generation that is used for nothing else. */
     public void settle(long generation) throws IOException {
         FinalDelivery leftovers = new FinalDelivery(copy, generation);
@@ -223,10 +229,16 @@ public final class FinalCut implements AutoCloseable {
                 index = part.cursor.after(index).lastIndex();
             }
         } catch (IOException e) {
-            report.accept("WARNING: the rest of the log of " + part.group + " is lost, with any withdrawals in it: "
-                    + e.getMessage());
+            report.accept(restIsLost(part) + e.getMessage());
             part.syncedIndex = index;
         }
+        if (part.log.wasCut()) {
+            report.accept(restIsLost(part) + "it is damaged or half written after " + part.log.end());
+        }
+    }
+
+    private static String restIsLost(Copy.Part part) {
+        return "WARNING: the rest of the log of " + part.group + " is lost, with any withdrawals in it: ";
     }
 
     private void noteLost(String group, LogCommand command) {

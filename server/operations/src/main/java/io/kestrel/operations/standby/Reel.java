@@ -42,6 +42,7 @@ final class Reel<T> {
 
     private final Writer out = new Writer();
     private long fileBytes = FILE_BYTES;
+    private boolean wasCut;
     private volatile long end;
     private volatile @Nullable T newest;
     private volatile boolean hasNewFiles = true;
@@ -100,6 +101,7 @@ final class Reel<T> {
                     last = next;
                     fileBytes = file.position();
                 }
+                wasCut |= fileBytes < file.size();
                 file.truncate(fileBytes);
             }
             if (last != null) {
@@ -110,6 +112,11 @@ final class Reel<T> {
             fileBytes = FILE_BYTES;
         }
         return Optional.empty();
+    }
+
+    /** Whether {@link #resume} has dropped anything. */
+    boolean wasCut() {
+        return wasCut;
     }
 
     /** Drops everything, unless it ends there. */
