@@ -23,6 +23,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.testkit.KnownBug;
 import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -438,6 +439,28 @@ class KafkaClusterTest {
                     now -> Stream.of("trades-1", "changes-1")
                             .map(name -> now.stream(name).orElseThrow())
                             .allMatch(stream -> stream.consumedId() == stream.lastId()));
+        }
+    }
+
+    @Test
+    void norDoesOneThatLosesData(@TempDir Path folder) throws IOException {
+        try (var test = new TestCluster(folder.resolve("cluster"))) {
+            test.up("--replicas 1 --kafka " + kafka.bootstrap());
+            test.ok("register-consumer --stream " + RESULTS + " idle");
+            test.ok(Tapes.load(folder, 200, 1));
+            test.ok("backup --hold-ms 1000 --to " + folder.resolve("backup"));
+            test.ok("deposit --account 1 --asset 0 --amount 5 --id lost");
+            test.ok("down");
+            test.ok("restore --accept-data-loss --from " + folder.resolve("backup"));
+            test.ok("up");
+
+            ClusterStatus status =
+                    test.awaitStatus(RESULTS, now -> now.stream(RESULTS).isPresent());
+            long consumedId = status.stream(RESULTS).orElseThrow().consumedId();
+            KnownBug.expectFailure(
+                    "truss-6",
+                    Long.toString(Generations.start(2)),
+                    () -> assertThat(consumedId).isZero());
         }
     }
 

@@ -99,12 +99,14 @@ class KeeperFaultsTest {
             // So the payout is in a later piece of the log, and in no checkpoint.
             assertThat(Await.until(
                             TestCluster.PATIENCE,
-                            () -> number(ledger, DEPOSITS) == 1 && StandbyStatus.of(cluster).isCurrent()))
+                            () -> number(ledger, DEPOSITS) == 1
+                                    && StandbyStatus.of(cluster).isCurrent()))
                     .isTrue();
             local.ok("withdraw --account 20 --asset 0 --amount 30 --id the-payout");
             local.ok("down");
             Path log;
-            try (Stream<Path> files = Files.walk(local.process("keeper-standby").node().dataDir())) {
+            try (Stream<Path> files =
+                    Files.walk(local.process("keeper-standby").node().dataDir())) {
                 log = files.filter(file -> file.getParent().endsWith("log-oms-1"))
                         .findFirst()
                         .orElseThrow();

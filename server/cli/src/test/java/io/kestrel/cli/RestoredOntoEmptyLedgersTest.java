@@ -3,7 +3,11 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.site.StandbyStatus;
+import io.kestrel.protocol.BusCall;
 import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -169,6 +173,158 @@ class RestoredOntoEmptyLedgersTest {
             assertThat(local.ok(promotionsDay)).isEqualTo(given);
             local.ok("verify");
         }
+    }
+
+    @Test
+    void aNewBusDoesNotProveThatTheRecordIsWhole(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("old"));
+            local.ok("withdraw --account 1 --asset 0 --amount 300 --id payout");
+            String lostDay = statementOfADayThatEndsNow();
+            assertThat(local.ok(lostDay)).anyMatch(line -> line.contains("payout"));
+            local.ok("down");
+            for (String node : List.of("oms-1-a", "matching-1-a", "bus-1-a", "ledger-1")) {
+                new Disks(local, dir).erase(node);
+            }
+            local.ok("format bus-1-a");
+
+            local.ok("restore --accept-data-loss --generation 2 --from " + dir.resolve("old"));
+            local.ok("up");
+            local.ok("repair-bus --consumers-from " + dir.resolve("old"));
+
+            local.run(lostDay).failedWith(1, "and nothing proves otherwise");
+        }
+    }
+
+    @Test
+    void noEntryIsPrintedBehindAGapThatARestoreHasExcused(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("old"));
+            depositBeyondTheBussReach(local);
+            local.ok("stop ledger-1");
+            new Disks(local, dir).erase("ledger-1");
+            local.ok("start ledger-1");
+            local.ok("await ledger-1");
+            local.ok("withdraw --account 1 --asset 0 --amount 4000 --id payout");
+            awaitChange(local, "ledger-1", "name = 'payout'");
+            local.ok("down");
+            local.ok("restore --accept-data-loss --from " + dir.resolve("old"));
+            local.ok("up");
+
+            local.run(statementOfADayThatEndsNow()).failedWith(1, "the balances depend on IDs");
+        }
+    }
+
+    @Test
+    void aLaterBackupFillsNoGapThatEndsBeforeItDoes(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            Disks disks = new Disks(local, dir);
+            local.ok("add-ledger --hosts 127.0.0.1");
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("old"));
+            depositBeyondTheBussReach(local);
+            // The bus keeps what follows, which moves no funds.
+            local.ok("register-consumer --stream changes-1 idle");
+            local.ok("revoke trade 2 --serial 1");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("new"));
+            local.ok("down");
+            disks.erase("ledger-1");
+            disks.erase("ledger-2");
+            local.ok("up");
+            awaitChange(local, "ledger-1", "detail LIKE 'revoke%'");
+            awaitChange(local, "ledger-2", "detail LIKE 'revoke%'");
+            local.ok("down");
+            local.ok("restore --accept-data-loss --from " + dir.resolve("old"));
+            local.ok("up");
+            String restoresDay = statementOfADayThatEndsNow();
+            List<String> given = local.ok(restoresDay);
+            assertThat(given).noneMatch(line -> line.contains("wire"));
+
+            local.ok("stop ledger-1");
+            disks.erase("ledger-1");
+            local.ok("restore --record-only --from " + dir.resolve("new"));
+            local.ok("start ledger-1");
+            local.ok("await ledger-1");
+
+            List<String> again = local.ok(restoresDay);
+            KnownBug.expectFailure("truss-4", "wire", () -> assertThat(again).isEqualTo(given));
+        }
+    }
+
+    @Test
+    void aStandbysSecondLedgerBringsBackNothingThatWasGivenUpWithoutIt(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            Disks disks = new Disks(local, dir);
+            local.ok("add-ledger --hosts 127.0.0.1");
+            local.ok("add-site west");
+            local.ok("down");
+            local.ok("up --standby-is-not-promoted");
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("old"));
+            local.ok("deposit --account 1 --asset 0 --amount 5000 --id wire");
+            switchOver(local, "west");
+            awaitChange(local, "ledger-west-2", "name = 'wire'");
+            switchOver(local, "primary");
+            local.ok("down");
+            for (String node : List.of("oms-1-a", "matching-1-a", "bus-1-a", "ledger-1", "ledger-2")) {
+                disks.erase(node);
+            }
+            local.ok("restore --bus-lost --accept-data-loss --without-standby --generation 3 --from "
+                    + dir.resolve("old"));
+            disks.erase("keeper-west");
+            disks.erase("ledger-west-1");
+            local.ok("up");
+            local.ok("repair-bus --consumers-from " + dir.resolve("old"));
+            String restoresDay = statementOfADayThatEndsNow();
+            List<String> given = local.ok(restoresDay);
+            assertThat(given).noneMatch(line -> line.contains("wire"));
+
+            switchOver(local, "west");
+            local.ok("await ledger-west-2");
+
+            List<String> again = local.ok(restoresDay);
+            KnownBug.expectFailure("truss-5", "wire", () -> assertThat(again).isEqualTo(given));
+        }
+    }
+
+    private static void switchOver(TestCluster local, String site) throws IOException {
+        try (Cluster cluster = local.open()) {
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> StandbyStatus.of(cluster).isCurrent()))
+                    .isTrue();
+        }
+        local.ok("switchover --to " + site);
+    }
+
+    /** Returns once the bus has trimmed it. */
+    private static void depositBeyondTheBussReach(TestCluster local) throws IOException {
+        local.ok("deposit --account 1 --asset 0 --amount 5000 --id wire");
+        awaitChange(local, "ledger-1", "name = 'wire'");
+        try (Cluster cluster = local.open()) {
+            var describe = new BusCall.Describe("changes-1");
+            long lastId =
+                    cluster.bus().call(describe, TestCluster.PATIENCE).tail().id();
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> cluster.bus()
+                                            .call(describe, TestCluster.PATIENCE)
+                                            .trimmed()
+                                            .id()
+                                    >= lastId))
+                    .isTrue();
+        }
+    }
+
+    private static void awaitChange(TestCluster local, String ledger, String condition) throws IOException {
+        NodeConfig node = local.process(ledger).node();
+        assertThat(Await.until(
+                        TestCluster.PATIENCE,
+                        () -> KeeperFaultsTest.number(node, "SELECT COUNT(*) FROM changes WHERE " + condition) > 0))
+                .as("%s has a change with %s", ledger, condition)
+                .isTrue();
     }
 
     /** Returns the command for the statement of the restore's day, which has ended. */

@@ -38,8 +38,9 @@ record GroupClaims(ClusterConfig config, Connections connections) {
         if (venue.rulesVersion() >= RULES) {
             group.copyClaim(key);
         } else if (!heldBy(group).contains(key)) {
-            throw new KestrelException("a broker has claimed accounts " + key.subject() + ", and oms-" + venue.group()
-                    + " needs version " + RULES + " of the rules to learn that. No account was added; finish the upgrade first");
+            throw new KestrelException(
+                    "a broker has claimed accounts " + key.subject() + ", and oms-" + venue.group() + " needs version "
+                            + RULES + " of the rules to learn that. No account was added; finish the upgrade first");
         }
     }
 

@@ -179,6 +179,10 @@ final class GroupDay implements Replay.Visitor {
     public void onEntry(Movement entry) {
         leftOut |= stopped && !ended;
         if (!stopped && !ended) {
+            if (started && lack == null && replay.hasMetHole()) {
+                // A later opening mends the closing balance, but not this entry's.
+                lack = replay.lack();
+            }
             (started ? entries : earlier).accept(entry);
         }
     }

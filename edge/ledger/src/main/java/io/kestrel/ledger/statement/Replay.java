@@ -101,6 +101,7 @@ final class Replay {
     private boolean marked;
     private boolean metGap;
     private boolean metUnproved;
+    private boolean metHole;
     private @Nullable Lack lack;
     private @Nullable Lack lackBeforeOpening;
 
@@ -276,6 +277,11 @@ final class Replay {
         return metUnproved;
     }
 
+    /** Whether rows are known to be missing since the last opening, as opposed to IDs that a jump has passed over. */
+    boolean hasMetHole() {
+        return metHole;
+    }
+
     /** Null if the balances so far are known. */
     @Nullable
     Lack lack() {
@@ -376,6 +382,7 @@ final class Replay {
         marked = false;
         metGap = false;
         metUnproved = false;
+        metHole = false;
         if (period.lacksPast && lack == null) {
             // An empty ledger cannot tell a restore's jump from the start of a group that was added after one.
             lack = new Lack(
@@ -508,6 +515,7 @@ final class Replay {
             visitor.onDoubt();
             metGap = true;
             Gap gap = missing.gap();
+            metHole |= !gap.isJump();
             metUnproved |= gap.cause() == Gap.Cause.UNPROVED && gap.to().id() > openedAfter(stream);
             if (lack != null && lack.fillable) {
                 return;

@@ -248,7 +248,12 @@ class DaybookTest {
                 : whole.read(stream, afterId);
         keepUp();
         assertThat(catalogue().absences()).hasSize(1);
-        assertSame(0, ZoneOffset.UTC, ACCOUNT);
+        // The trades behind the gap have no known balances, until the opening.
+        for (List<Daybook> daybooks : List.of(List.<Daybook>of(), List.<Daybook>of(this::ask))) {
+            assertThatThrownBy(() -> statement(0, ZoneOffset.UTC, ACCOUNT, daybooks))
+                    .hasMessageContaining("the balances depend on IDs 4,097 to 8,192 of trades-1");
+        }
+        assertSame(1, ZoneOffset.UTC, ACCOUNT);
 
         posted = whole;
         assertSame(0, ZoneOffset.UTC, ACCOUNT);

@@ -39,7 +39,8 @@ record GivenUpRows(Cluster cluster, Backup backup) {
                         "an earlier restore has given up rows of " + stream + " that this backup has, and "
                                 + ledger.name() + " may have finished days without them: " + e.getMessage()
                                 + "\nNothing was changed. Restore that ledger's host first, and start the ledger. If no ledger has"
-                                + " the record any more, remove generations/" + closer.get().generation()
+                                + " the record any more, remove generations/"
+                                + closer.get().generation()
                                 + ".plan from beside the cluster's file.",
                         e);
             }

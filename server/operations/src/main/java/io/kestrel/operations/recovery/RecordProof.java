@@ -23,9 +23,10 @@ record RecordProof(Cluster cluster, Remains remains, StandbyLedger standby) {
                     ? busTails.get(stream)
                     : sender.positions().output(stream).last();
             long postedId = Math.max(remains.postedId(stream), standby.lastId(stream));
-            proved &= end != null && postedId >= end.id();
-            ends.add(new Plan.RecordEnd(
-                    stream, Math.max(postedId, backup.published(stream).last().id())));
+            long savedId = backup.published(stream).last().id();
+            // A witness that is behind the backup has lost its disk, and so does not know the end.
+            proved &= end != null && end.id() >= savedId && postedId >= end.id();
+            ends.add(new Plan.RecordEnd(stream, Math.max(postedId, savedId)));
         }
         return new Verdict(ends, proved);
     }
