@@ -297,6 +297,11 @@ enum PlantedBug {
             "+ millis",
             "+ Submission.LEASE_MS",
             () -> new StalledCommitsTest().stallsThatKeepReturningDoNotKeepADeadGatewaysLease()),
+    WAIT_IN_TRANSIT_OVERSTATED(
+            "node/port/Transit",
+            "formerLagMs) - 2)",
+            "formerLagMs) + 15)",
+            () -> new SlowTurnTest().tradeThroughAStallOf(SlowTurnTest.DEADLINE_MS - 10)),
     CORRECTION_FORGOTTEN_IN_A_PAUSE(
             "replication/raft/GroupClock",
             "agreedSinceEntry = true;",

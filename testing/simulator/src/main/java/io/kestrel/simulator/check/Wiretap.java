@@ -32,6 +32,9 @@ public final class Wiretap {
 
     private record Reading(String stream, long afterId, long lastId) {}
 
+    /** A block that its receiver is busy with, and the moment from which it has waited. */
+    private record InHand(NodeMessage.Append append, long sinceNs) {}
+
     private final World world;
     private final Map<SimHost, String> groups;
     private final Map<String, StreamRecord> streams = new HashMap<>();
@@ -44,6 +47,7 @@ public final class Wiretap {
     /** What a slow turn sends arrives before that turn ends, which no real network does. Later blocks seem slower by as much. */
     private final Map<SimLink, Long> earliestArrivalsNs = new HashMap<>();
 
+    private final Map<SimLink, InHand> inHand = new HashMap<>();
     private final List<Listener> listeners = new ArrayList<>();
 
     /** Taps the links that have a replica at either end. {@code groups} gives each replica's group. */
@@ -52,6 +56,7 @@ public final class Wiretap {
         this.groups = groups;
         world.trace().onSend(this::onFrame);
         world.trace().onReceive(this::onArrival);
+        world.trace().onHandled(this::onHandled);
     }
 
     public StreamRecord stream(String name) {
@@ -87,25 +92,32 @@ public final class Wiretap {
         return groups.keySet().stream().allMatch(SimHost::hasKeptTrueTime);
     }
 
-    /** The sender's time runs on while a block is on its way. */
     private void onArrival(SimLink link, DirectBuffer frame) {
         if (groups.containsKey(link.local()) && Codec.isOfKind(frame, NodeMessage.Watch.class)) {
-            waitedNs(link);
+            waitingSinceNs(link);
         } else if (groups.containsKey(link.local())
                 && Codec.isOfKind(frame, NodeMessage.Append.class)
                 && NodeMessage.CODEC.decode(frame) instanceof NodeMessage.Append append) {
             if (append.leastTimeMs() > 0) {
-                long timeMs = append.leastTimeMs() + waitedNs(link) / World.MILLIS;
-                stream(append.stream()).seeSendersTime(append.block(), credibleTimeMs(link.remote(), timeMs));
+                inHand.put(link, new InHand(append, waitingSinceNs(link)));
             }
         }
     }
 
+    /** The sender's time runs on while a block is on its way, and while a slow receiver deals with it. */
+    private void onHandled(SimLink link) {
+        InHand block = inHand.remove(link);
+        if (block != null) {
+            NodeMessage.Append append = block.append();
+            long timeMs = append.leastTimeMs() + (link.local().seenNs() - block.sinceNs()) / World.MILLIS;
+            stream(append.stream()).seeSendersTime(append.block(), credibleTimeMs(link.remote(), timeMs));
+        }
+    }
+
     /** Call it once for each arrival with a reading of the sender's steady clock. */
-    private long waitedNs(SimLink link) {
-        long waitedNs = link.local().seenNs()
-                - requireNonNull(readingsSentNs.get(link.peer())).remove();
-        return waitedNs - earliestArrivalsNs.merge(link, Math.min(0, waitedNs), Math::min);
+    private long waitingSinceNs(SimLink link) {
+        long sentNs = requireNonNull(readingsSentNs.get(link.peer())).remove();
+        return sentNs + earliestArrivalsNs.merge(link, Math.min(0, link.local().seenNs() - sentNs), Math::min);
     }
 
     private void onReadingSent(SimLink link) {

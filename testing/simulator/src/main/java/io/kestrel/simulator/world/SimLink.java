@@ -289,6 +289,8 @@ public final class SimLink implements Link {
         } catch (MalformedException e) {
             process.log("malformed frame from " + remote + ": " + e.getMessage());
             closeBecause(String.valueOf(e.getMessage()));
+        } finally {
+            world.trace().handled(this);
         }
         Arrays.fill(frame, (byte) 0xDB); // Exposes a listener that keeps the frame.
     }

@@ -2,6 +2,7 @@ package io.kestrel.simulator.world;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -24,6 +25,7 @@ public final class Trace {
     private final List<EventListener> eventListeners = new ArrayList<>();
     private final List<FrameListener> sendListeners = new ArrayList<>();
     private final List<FrameListener> receiveListeners = new ArrayList<>();
+    private final List<Consumer<SimLink>> handledListeners = new ArrayList<>();
     private final CRC32C crc = new CRC32C();
     private long hash;
 
@@ -50,6 +52,11 @@ public final class Trace {
         receiveListeners.add(listener);
     }
 
+    /** Tells when the receiver has finished with the frame that was last shown on a link, or has died of it. */
+    public void onHandled(Consumer<SimLink> listener) {
+        handledListeners.add(listener);
+    }
+
     public void event(String host, String event) {
         mix(31L * host.hashCode() + event.hashCode());
         for (EventListener listener : eventListeners) {
@@ -60,6 +67,12 @@ public final class Trace {
     void received(SimLink link, DirectBuffer frame) {
         for (FrameListener listener : receiveListeners) {
             listener.onFrame(link, frame);
+        }
+    }
+
+    void handled(SimLink link) {
+        for (Consumer<SimLink> listener : handledListeners) {
+            listener.accept(link);
         }
     }
 
