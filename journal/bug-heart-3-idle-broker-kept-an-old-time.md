@@ -38,5 +38,7 @@ Each is about 6 bytes longer. The wait is still understated by the delay of the 
 
 **Tests.** `BrokerSessionsTest.soDoesOneThatIsSentRightAfterAStepBack`, which was expected to fail. In the simulator's `DeadlinesTest`, `aStepBackThatTheGatewayHasMissedLengthensNoDeadline` let 998 late orders rest
 without the leader's part and 969 without the gateway's, and `norDoesOneOfMatchingThatOrderManagementHasMissed` fails without matching's. The third fix has `StepsBackTest` and two tests in `TraderPortTest`, which replace two of `FixSessionTest` that had no members. `FirstBatchTest` fails without the fourth.
+When `LogClock.carryOver` returns the stored time unchanged, both tests in `TraderPortTest` fail: the three cases with a step after the storing are 6 s too long, and the request from the future has 58 s left.
+No test steps the clocks under a real FIX session, so the line in `FixConnection` that joins the two halves has none.
 
 **The probes' first version** read the clock once more at each end. A slow simulated node pays for each reading, and both cases of `ReplayTest.theElectionWaitsForAFollowersReplayAndOutputFollowsItAtOnce` missed their limits. The second version [expired fresh orders](bug-ci-probes-read-a-time-that-was-never-set.md). Now the sender uses the time of its turn, and the node the time at which its port took the frame. The test is unchanged.

@@ -12,3 +12,4 @@ Comparing the ledgers with order management alone would not do, since the result
 **Cost.** None for a trade that is found at once.
 
 **Test.** `ApiOutageTest.theBackOfficeIsToldToSendAgainOnlyWhatMayYetSucceed`.
+With hinge-1's fix taken out of `AdminCalls`, it gets 503 for 403 and fails.
