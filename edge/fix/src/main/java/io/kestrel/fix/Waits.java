@@ -25,6 +25,12 @@ final class Waits {
     /** Keeps a first message that was held up on its way from making those behind it seem young. */
     private TraderClock firmsClock = new TraderClock();
 
+    /**
+     * FIX allows whole seconds, which some write with three zeros. Until the firm has shown a fraction of a second, both a message's
+     * time and the reading that it is judged by may be short by this much.
+     */
+    private long doubtMs = SECOND_MS - 1;
+
     private long emptyMs;
     private long firstSentMs;
     private long arrivedMs;
@@ -50,17 +56,17 @@ final class Waits {
 
     /** All times are on the session's steady clock, except the message's SendingTime. */
     long sinceMs(int bytes, long sentMs, long lastEmptyMs, long nowMs) {
-        long doubtMs = doubtMs(sentMs);
+        doubtMs = Math.min(doubtMs, doubtAbout(sentMs));
         if (lastEmptyMs != emptyMs) {
             emptyMs = lastEmptyMs;
-            firstSentMs = sentMs + doubtMs;
+            firstSentMs = sentMs;
             pileBytes = 0;
             clearMs = emptyMs > backedUpUntilMs ? emptyMs : clearMs;
         }
         pileBytes += bytes;
-        readClock(sentMs + doubtMs, nowMs);
+        readClock(sentMs, nowMs);
         long byClockMs = timeOf(sentMs, nowMs);
-        arrivedMs = Math.max(emptyMs, Math.min(byClockMs, emptyMs + sentMs - firstSentMs));
+        arrivedMs = Math.max(emptyMs, Math.min(byClockMs, emptyMs + sentMs - firstSentMs - doubtMs));
         long writtenMs = Math.max(clearMs, byClockMs + doubtMs);
         boolean staysBackedUp = clearMs != emptyMs && nowMs - (byClockMs + 2 * doubtMs) >= WAITED_MS;
         if (nowMs - writtenMs < WAITED_MS) {
@@ -85,14 +91,14 @@ final class Waits {
             return;
         }
         question = -1;
-        if (timeOf(sentMs, nowMs) + 2 * doubtMs(sentMs) < askedMs) {
+        if (timeOf(sentMs, nowMs) + doubtMs + doubtAbout(sentMs) < askedMs) {
             firmsClock = new TraderClock();
-            readClock(sentMs + doubtMs(sentMs), askedMs);
+            readClock(sentMs, askedMs);
         }
     }
 
-    /** FIX allows whole seconds. Both a message's time and the reading that it is judged by may then be short by this much. */
-    private static long doubtMs(long sentMs) {
+    /** Going by this time alone. */
+    private static long doubtAbout(long sentMs) {
         return sentMs % SECOND_MS == 0 ? SECOND_MS - 1 : 0;
     }
 
@@ -102,6 +108,6 @@ final class Waits {
     }
 
     private long timeOf(long sentMs, long nowMs) {
-        return nowMs + firmsClock.millisUntil(sentMs, TimeUnit.MILLISECONDS.toNanos(nowMs));
+        return nowMs + firmsClock.millisUntil(sentMs, TimeUnit.MILLISECONDS.toNanos(nowMs)) - doubtMs;
     }
 }

@@ -3,6 +3,8 @@ package io.kestrel.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The firm's clock agrees with the session's here, so that a message's true arrival is its SendingTime. */
 class WaitsTest {
@@ -113,6 +115,38 @@ class WaitsTest {
         waits.sinceMs(BYTES, 1_000, 1_990, 2_700);
 
         assertThat(waits.sinceMs(BYTES, 2_000, 1_990, 2_700)).isLessThanOrEqualTo(2_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 1_001})
+    void aMillisecondThatFallsOnTheSecondAgesNoLaterMessage(long logonMs) {
+        waits.sinceMs(BYTES, logonMs, logonMs - 1, logonMs);
+        waits.sinceMs(BYTES, 1_501, 1_500, 1_501);
+        waits.sinceMs(BYTES, 2_000, 1_999, 2_000);
+        waits.sinceMs(FULL_SOCKET, 2_001, 1_999, 2_030);
+
+        for (long nowMs = 2_051; nowMs < 2_900; nowMs += 20) {
+            assertThat(waits.sinceMs(BYTES, nowMs, nowMs - 1, nowMs)).isEqualTo(nowMs - 1);
+        }
+    }
+
+    @Test
+    void norIsItsOwnMessageYoungerThanItSays() {
+        waits.sinceMs(BYTES, 1_001, 1_000, 1_001);
+        waits.sinceMs(FULL_SOCKET, 1_700, 1_699, 5_000);
+
+        assertThat(waits.sinceMs(BYTES, 2_000, 5_100, 5_101)).isBetween(2_000L, 2_002L);
+    }
+
+    @Test
+    void anAnswerInWholeSecondsAmongMillisecondsShowsNoStepBack() {
+        waits.sinceMs(BYTES, 1_001, 1_000, 1_001);
+        waits.onQuestion(1, 1_900);
+        waits.sinceMs(BYTES, 1_000, 1_900, 1_901);
+        waits.onAnswer(1, 1_000, 1_901);
+        waits.sinceMs(FULL_SOCKET, 2_001, 2_000, 9_000);
+
+        assertThat(waits.sinceMs(BYTES, 2_101, 9_100, 9_101)).isLessThanOrEqualTo(2_103);
     }
 
     @Test
