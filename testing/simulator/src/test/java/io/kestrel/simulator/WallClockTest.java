@@ -8,6 +8,7 @@ import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
+import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -185,6 +186,53 @@ class WallClockTest {
         assertThat(changeTimes(scenario).stream().skip(changes))
                 .isNotEmpty()
                 .allSatisfy(timeMs -> assertThat(timeMs).isGreaterThan(fromMs));
+    }
+
+    @Test
+    void aMemberThatWasPausedKeepsWhatAllClocksGaveIfTheLogWasQuiet() {
+        assertThat(msEarlyAfterAPause(false)).isLessThan(100);
+    }
+
+    /** The entry that waited in its socket seems new, so the log's time is behind by the pause. */
+    @Test
+    void andIfAnEntryWaitedForIt() {
+        long behindMs = msEarlyAfterAPause(true);
+
+        KnownBug.expectFailure(
+                "pause-1",
+                "it is dated early",
+                () -> assertThat(behindMs).as("it is dated early").isLessThan(100));
+    }
+
+    /** Returns how early a transfer is dated, once a paused member has taken over beside one with a slow clock. */
+    private static long msEarlyAfterAPause(boolean entryWaits) {
+        var scenario = new Scenario(3);
+        SimReplica old = scenario.awaitLeader("oms-1");
+        SimReplica slow = scenario.peersOf(old).get(0);
+        SimReplica paused = scenario.peersOf(old).get(1);
+        // Sessions would keep the log busy.
+        scenario.exchange.gateways().forEach(SimHost::crash);
+        slow.host().jumpWallClock(-5_000);
+        scenario.waitSeconds(25);
+        paused.host().pause();
+        if (entryWaits) {
+            scenario.exchange.topUp();
+        }
+        scenario.world.runFor(40 * World.MILLIS);
+        old.host().pause();
+        slow.host().pause();
+        scenario.waitSeconds(4);
+        paused.host().resume();
+        scenario.waitSeconds(1);
+        slow.host().resume();
+        scenario.exchange.await("the paused member leads", () -> paused.hasRole("leader"));
+        int changes = changeTimes(scenario).size();
+        long fromMs = scenario.exchange.operator().host().epochMillis();
+
+        scenario.exchange.topUp();
+        scenario.waitSeconds(2);
+
+        return fromMs - changeTimes(scenario).get(changes);
     }
 
     @Test
