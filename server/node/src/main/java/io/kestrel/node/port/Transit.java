@@ -5,7 +5,7 @@ package io.kestrel.node.port;
  * It soon forgets, since that clock may run slow or stand still with its host. A pause of this process hardly counts towards that.
  */
 public final class Transit {
-    private static final long PERIOD_MS = Long.MAX_VALUE;
+    private static final long PERIOD_MS = 500;
     private static final long MOST_GAP_MS = 125;
 
     // The least lag of this period and of the one before.
