@@ -127,6 +127,9 @@ class OldDaysTest {
             two.call(() -> new Ledger(two, config, second.name(), bus(), connections, none));
             for (NodeConfig node : List.of(first, second)) {
                 NodeClient running = connections.node(node.member());
+                // It may give up on the archive before it has posted every trade.
+                await(() -> running.status(TIMEOUT).inputs().stream()
+                        .anyMatch(input -> input.name().equals("trades-1") && input.tail().id() == 3L * TRADES_A_DAY));
                 await(() -> running.status(TIMEOUT).waitingFor().contains("old days cannot be moved")
                         || (Files.exists(archive.resolve(node.name()).resolve("trades-1"))
                                 && rows(node) < 3L * TRADES_A_DAY));
