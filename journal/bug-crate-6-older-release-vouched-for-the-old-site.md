@@ -10,3 +10,4 @@ Its leader vouches only if it is in no later generation, and its keeper only if 
 **Cost.** None.
 
 **Test.** `SiteReturnTest.itYieldsToOneThatRunsThePreviousRelease*`.
+With only the fix of crate-7 undone, so that no node without a count vouched at a promoted site, it failed at its last step: the upgraded bus never led.

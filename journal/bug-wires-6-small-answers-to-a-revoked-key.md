@@ -30,5 +30,5 @@ A held-back status request of a gateway's, ledger's or feed's key kept a frame t
 **Also left.** A ledger without order management still tells a ledger's key how far its copy reaches. Refusing is one line, but both ways of taking that refusal are worse, by reading.
 Taken as silence, an empty ledger believes after 5 s that no other has more, which is [L1](bug-l1-empty-ledger-called-ready.md). Taken as "not yet", a ledger that restarts is not ready until order management is back.
 
-**Tests.** In `OutsideKeysTest`, `norItsMemoryOrItsRules`, `norItsTermOrTheOtherMembers` and `aProcessThatMayBeRevoked...` failed without the fix. `LedgerPortTest` has the ledger's part.
+**Tests.** In `OutsideKeysTest`, `norItsMemoryOrItsRules`, `norItsTermOrTheOtherMembers` and `aProcessThatMayBeRevoked...` failed without the fix. `LedgerPortTest` has the ledger's part. With the fix undone it failed too: the ledger went on to answer with its credentials, which the test's stub lacks.
 `SqliteTest.aLedgerPostsEveryGroupsTradesAndAnswersForThem` and the end of `aProcessThatMayBeRevoked...` expect what is left to fail, and so would notice either refusal.

@@ -129,7 +129,8 @@ class OldDaysTest {
                 NodeClient running = connections.node(node.member());
                 // It may give up on the archive before it has posted every trade.
                 await(() -> running.status(TIMEOUT).inputs().stream()
-                        .anyMatch(input -> input.name().equals("trades-1") && input.tail().id() == 3L * TRADES_A_DAY));
+                        .anyMatch(input ->
+                                input.name().equals("trades-1") && input.tail().id() == 3L * TRADES_A_DAY));
                 await(() -> running.status(TIMEOUT).waitingFor().contains("old days cannot be moved")
                         || (Files.exists(archive.resolve(node.name()).resolve("trades-1"))
                                 && rows(node) < 3L * TRADES_A_DAY));
