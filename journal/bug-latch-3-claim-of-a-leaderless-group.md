@@ -10,3 +10,5 @@ Found by a model that tested the fix of [attic-2](bug-attic-2-claim-in-another-g
 
 **Test.** The first case of `RecoveredClaimsTest.aForcedAdmissionKeepsOneThatOnlyAnother*`. It does not cover revocations.
 `RecoveredClaimsTest.aForcedAdmissionKeepsOneThatOnlyAStoppedGroupHas` shows what is left, as an expected failure.
+The same goes for a revocation, also one that was published, once the bus has trimmed it and the ledgers have lost it. The command names such a range of the forced group's changes, but not of another's.
+The other group's return does not mend it, since `setup` copies revocations only from oms-1. `andARevocationThatOnlyAStoppedGroupStillHas` shows that, as an expected failure.

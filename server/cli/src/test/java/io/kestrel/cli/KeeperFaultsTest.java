@@ -107,7 +107,7 @@ class KeeperFaultsTest {
             Path log;
             try (Stream<Path> files =
                     Files.walk(local.process("keeper-standby").node().dataDir())) {
-                log = files.filter(file -> file.getParent().endsWith("log-oms-1"))
+                log = files.filter(file -> file.toString().contains("/log-oms-1/"))
                         .findFirst()
                         .orElseThrow();
             }

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.client.Broker;
 import io.kestrel.client.BrokerListener;
 import io.kestrel.client.BrokerOptions;
+import io.kestrel.client.OmsClient;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
+import io.kestrel.protocol.BusCall;
 import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -88,6 +91,50 @@ class RecoveredClaimsTest {
 
             disks.force("oms-1-a", stale);
             KnownBug.expectFailure("latch-3", LET_IN, () -> assertClaimed(local));
+        }
+    }
+
+    @Test
+    void andARevocationThatOnlyAStoppedGroupStillHas() throws Exception {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
+            Disks disks = new Disks(local, dir);
+            Path stale = disks.copyOf("oms-1-a");
+            local.ok("revoke trade 1 --serial 1");
+            local.ok("verify");
+            try (Cluster cluster = local.open()) {
+                for (String stream : List.of("changes-1", "changes-2")) {
+                    var describe = new BusCall.Describe(stream);
+                    long lastId = cluster.status(TestCluster.PATIENCE).stream(stream)
+                            .orElseThrow()
+                            .lastId();
+                    assertThat(Await.until(
+                                    TestCluster.PATIENCE,
+                                    () -> cluster.bus()
+                                                    .call(describe, TestCluster.PATIENCE)
+                                                    .trimmed()
+                                                    .id()
+                                            >= lastId))
+                            .isTrue();
+                }
+            }
+            local.ok("stop ledger-1");
+            disks.erase("ledger-1");
+            local.ok("start ledger-1");
+            local.ok("await ledger-1");
+            local.ok("stop oms-2-a");
+
+            assertThat(disks.force("oms-1-a", stale)).anyMatch(line -> line.contains("nor a ledger can supply"));
+            local.ok("up");
+
+            try (Cluster cluster = local.open()) {
+                List<OmsClient> groups = cluster.venue().groups();
+                assertThat(groups.get(1).revocations()).hasSize(1);
+                List<Identity> revoked = groups.get(0).revocations();
+                KnownBug.expectFailure(
+                        "latch-3",
+                        "revoked in oms-1",
+                        () -> assertThat(revoked).as("revoked in oms-1").hasSize(1));
+            }
         }
     }
 

@@ -289,6 +289,36 @@ class RestoredOntoEmptyLedgersTest {
         }
     }
 
+    @Test
+    void aLaterBackupChangesNoDayOfARestoreByThePreviousRelease(@TempDir Path dir) throws IOException {
+        PreviousRelease old = new PreviousRelease("0.5.0");
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
+            Upgrades.create(old, local, " --replicas 1");
+            old.ok(local, "deposit --account 1 --asset 0 --amount 1000 --id in");
+            old.ok(local, "backup --hold-ms 1000 --to " + dir.resolve("old"));
+            old.ok(local, "withdraw --account 1 --asset 0 --amount 300 --id payout");
+            old.ok(local, "backup --hold-ms 1000 --to " + dir.resolve("new"));
+            old.ok(local, "down");
+            for (String node : List.of("oms-1-a", "matching-1-a", "bus-1-a", "ledger-1")) {
+                new Disks(local, dir).erase(node);
+            }
+            old.ok(local, "restore --bus-lost --accept-data-loss --generation 2 --from " + dir.resolve("old"));
+            local.ok("up");
+            local.ok("repair-bus --consumers-from " + dir.resolve("old"));
+            Upgrades.awaitNewestRules(local, "oms-1");
+            String restoresDay = statementOfADayThatEndsNow();
+            List<String> given = local.ok(restoresDay);
+            assertThat(given).noneMatch(line -> line.contains("payout"));
+
+            local.ok("stop ledger-1");
+            local.ok("restore --record-only --from " + dir.resolve("new"));
+            local.ok("up");
+
+            List<String> again = local.ok(restoresDay);
+            KnownBug.expectFailure("truss-7", "payout", () -> assertThat(again).isEqualTo(given));
+        }
+    }
+
     private static void switchOver(TestCluster local, String site) throws IOException {
         try (Cluster cluster = local.open()) {
             assertThat(Await.until(
