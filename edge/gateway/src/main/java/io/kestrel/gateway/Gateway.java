@@ -34,6 +34,7 @@ public final class Gateway {
 
     private MemoryPool heldFrames = new MemoryPool(HELD_FRAMES_BYTES);
     private BooleanSupplier knowsRevocations = () -> true;
+    private BooleanSupplier hasAllPorts = () -> true;
 
     /** Listens on the node's address, and adds its own duty cycle. {@code revoked} is asked about operators' keys. */
     public Gateway(Platform platform, ClusterConfig config, String nodeName, Key nodeKey, Predicate<Identity> revoked) {
@@ -55,6 +56,12 @@ public final class Gateway {
         return this;
     }
 
+    /** For a gateway that opens further ports after this one. Until then its status has it wait. */
+    public Gateway startingUntil(BooleanSupplier allPortsOpen) {
+        hasAllPorts = allPortsOpen;
+        return this;
+    }
+
     /** Sets the room for what is read ahead from the traders that connect from now on. */
     public Gateway readingAheadInto(MemoryPool pool) {
         heldFrames = pool;
@@ -67,7 +74,11 @@ public final class Gateway {
 
     public NodeStatus status() {
         ProcessorShare share = sessions.processorShare();
-        return StatusDesk.serving(name, sessions.trouble(), sessions.reportsSeen())
+        String trouble = sessions.trouble();
+        if (trouble.isEmpty() && !hasAllPorts.getAsBoolean()) {
+            trouble = "its other ports are not open yet";
+        }
+        return StatusDesk.serving(name, trouble, sessions.reportsSeen())
                 .withHealth(share.isStarved() ? share.describe() : "", share.percent());
     }
 

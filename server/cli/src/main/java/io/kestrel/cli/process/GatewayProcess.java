@@ -9,6 +9,7 @@ import io.kestrel.operations.process.HostResources;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Writers;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Runs a gateway: loops for the binary protocol, and {@link TextPorts}. */
 final class GatewayProcess {
@@ -24,11 +25,13 @@ final class GatewayProcess {
         long loops = loopCount(start.config(), start.node());
         Writers writers = new Writers(name + ".w", (int) loops);
         MemoryPool heldFrames = new MemoryPool(Runtime.getRuntime().maxMemory() / 8);
+        AtomicBoolean allPortsOpen = new AtomicBoolean();
         for (int i = 0; i < loops; i++) {
             EventLoop loop = i == 0 ? start.loop() : start.loop().sibling(name + "." + i);
             loop.execute(() -> loop.shareWrites(writers));
             Gateway gateway = loop.call(() -> new Gateway(loop, start.config(), name, start.key(), revoked::contains)
                     .knowingRevocationsWhile(revoked::isCurrent)
+                    .startingUntil(allPortsOpen::get)
                     .readingAheadInto(heldFrames));
             loop.execute(() -> loop.add(nowNs -> {
                 loop.pace(gateway.sessions().pollIntervalNs());
@@ -39,6 +42,7 @@ final class GatewayProcess {
         }
         // A few FIX sessions can fill a loop, so their loops do not depend on the number of accounts.
         TextPorts.open(start, affordableLoops(start.config(), start.node()));
+        allPortsOpen.set(true);
         start.serve(revoked);
     }
 
