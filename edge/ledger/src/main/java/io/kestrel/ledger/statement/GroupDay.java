@@ -195,6 +195,14 @@ final class GroupDay implements Replay.Visitor {
         }
     }
 
+    /** The missing rows may have had fills of other groups' makers, whose replays cannot tell which of their entries followed those. */
+    @Override
+    public void beforeOpening(Period period) {
+        if (started && !ended && lack == null && !takers.isEmpty() && replay.hasMetHole()) {
+            lack = replay.lack();
+        }
+    }
+
     /** The opening's entries make up for the gap, so they would change if it were filled. An earlier day would lack the whole group. */
     @Override
     public void onOpening(Period period, long differences, Replay.@Nullable Lack gap) {

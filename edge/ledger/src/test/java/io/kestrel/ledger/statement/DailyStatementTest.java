@@ -664,6 +664,29 @@ class DailyStatementTest {
         assertThat(statement(MONDAY.plusDays(2), ZoneOffset.UTC, 1)).contains("1 USD closing 9999.70");
     }
 
+    @Test
+    void aMakersFillThatARestoreHasGivenUpFailsTheDay() {
+        open(1, NOON, Change.Cause.START, 0, new Change.OpeningBalance(1, USD, 1_000_000));
+        open(2, NOON, Change.Cause.START, 0, new Change.OpeningBalance(2, ETH, 50_000));
+        trade(2, NOON + 1, 1, 10_000);
+        change(1, NOON + 2, new Change.Transferred("out", 0, 1, 1, ETH, -10_000));
+        open(1, NOON + 3, Change.Cause.RESTORE, 0, new Change.OpeningBalance(1, USD, 1_000_000));
+        open(2, NOON + 3, Change.Cause.RESTORE, 1, new Change.OpeningBalance(2, ETH, 50_000));
+        close(NOON + 3 * DAY_MS);
+        RecordSource whole = source();
+        RecordSource holed = (stream, afterId) -> stream.equals("trades-2") && afterId == 0
+                ? new Piece.Missing(new Gap(Position.START, new Position(1, 0), Gap.Cause.UNPROVED))
+                : whole.read(stream, afterId);
+        List<String> lines = new ArrayList<>();
+        Function<LocalDate, DailyStatement> of = day ->
+                new DailyStatement(day, ZoneOffset.UTC, Instant.ofEpochMilli(nowMs), line -> lines.add(show(line)));
+
+        assertThatThrownBy(() -> of.apply(MONDAY).write(holed, 2, 1))
+                .hasMessageContaining("depend on IDs 1 to 1 of trades-2");
+        of.apply(MONDAY.plusDays(1)).write(holed, 2, 1);
+        assertThat(lines).contains("1 USD closing 10000.00");
+    }
+
     /** After so many deposits of 1.00 and as many trades of one lot. */
     private static String dollars(long rounds) {
         return Asset.named(USD, "USD", 2).amount(1_000_000 + 70 * rounds);
