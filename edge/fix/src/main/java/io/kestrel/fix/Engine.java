@@ -187,6 +187,15 @@ final class Engine {
         orders = taker;
     }
 
+    /** A logon is received only once it can be answered. That wait must not make the messages behind it seem younger. */
+    void noteLogonRead(long readNs) {
+        String sent = field(logon, SendingTime.FIELD);
+        long sentMs = Timestamps.epochMs(sent, 0, sent.length());
+        if (sentMs != Timestamps.UNUSUAL) {
+            waits.onRead(sentMs, Timestamps.hasFraction(sent.length()), clock.steadyMsAt(readNs));
+        }
+    }
+
     /** Takes a message that reached the socket no earlier than {@code arrivedNs}. */
     void receive(String text, long arrivedNs) {
         receivedMs = clock.steadyMs();
@@ -226,7 +235,7 @@ final class Engine {
                     || !order.fields().is(TargetCompID.FIELD, venueId)) {
                 return false;
             }
-            waitingSinceMs = waits.sinceMs(text.length(), order.sentMs(), waitingSinceMs, receivedMs);
+            waitingSinceMs = waits.sinceMs(text.length(), order.sentMs(), order.hasFraction(), waitingSinceMs, receivedMs);
             taker.take(order.fields());
         } catch (FieldNotFound | IncorrectTagValue | UnsupportedMessageType e) {
             waitingSinceMs = emptyMs;
@@ -303,7 +312,8 @@ final class Engine {
     }
 
     void onTestAnswer(long number, Message heartbeat) throws FieldNotFound {
-        waits.onAnswer(number, epochMs(heartbeat.getHeader().getUtcTimeStamp(SendingTime.FIELD)), receivedMs);
+        Message.Header header = heartbeat.getHeader();
+        waits.onAnswer(number, epochMs(header.getUtcTimeStamp(SendingTime.FIELD)), hasFraction(header), receivedMs);
     }
 
     boolean isLoggedOn() {
@@ -411,10 +421,14 @@ final class Engine {
     private void noteWait(Message.Header header, int bytes) {
         try {
             long sentMs = epochMs(header.getUtcTimeStamp(SendingTime.FIELD));
-            waitingSinceMs = waits.sinceMs(bytes, sentMs, waitingSinceMs, receivedMs);
+            waitingSinceMs = waits.sinceMs(bytes, sentMs, hasFraction(header), waitingSinceMs, receivedMs);
         } catch (FieldNotFound | FieldException malformed) {
             // The library rejects it.
         }
+    }
+
+    private static boolean hasFraction(Message.Header header) throws FieldNotFound {
+        return Timestamps.hasFraction(header.getString(SendingTime.FIELD).length());
     }
 
     private void noteIfEarly(Message message) {

@@ -69,6 +69,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     private final long token;
     private String logon = "";
     private long logonArrivedNs;
+    private long logonReadNs;
     private int generation;
     private Restores restores = Restores.NONE;
     private @Nullable FixSession conversation;
@@ -102,6 +103,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         }
         logon = message;
         logonArrivedNs = arrivedNs();
+        logonReadNs = server.loop().nanoTime();
         if (!Engine.field(message, MsgType.FIELD).equals(MsgType.LOGON)) {
             throw new MalformedException("the first message must be a Logon");
         }
@@ -277,6 +279,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         open = true;
         startPulse(1_000 * Integer.parseInt(Engine.field(logon, HeartBtInt.FIELD)), () -> {});
         try {
+            conversation().engine().noteLogonRead(logonReadNs);
             conversation().receive(logon, logonArrivedNs);
         } catch (MalformedException e) {
             endLater(CloseCause.MALFORMED, String.valueOf(e.getMessage()));

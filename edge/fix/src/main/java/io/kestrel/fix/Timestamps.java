@@ -26,6 +26,10 @@ final class Timestamps {
 
     private Timestamps() {}
 
+    static boolean hasFraction(int chars) {
+        return chars > SECOND_CHARS;
+    }
+
     /** With milliseconds. */
     static String text(long epochMs) {
         int slot = Math.floorMod(epochMs, SLOTS);

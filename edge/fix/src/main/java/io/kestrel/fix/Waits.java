@@ -25,11 +25,8 @@ final class Waits {
     /** Keeps a first message that was held up on its way from making those behind it seem young. */
     private TraderClock firmsClock = new TraderClock();
 
-    /**
-     * FIX allows whole seconds, which some write with three zeros. Until the firm has shown a fraction of a second, both a message's
-     * time and the reading that it is judged by may be short by this much.
-     */
-    private long doubtMs = SECOND_MS - 1;
+    /** Until a time has shown that, a fraction of zero may only pad a whole second. */
+    private boolean countsMillis;
 
     private long emptyMs;
     private long firstSentMs;
@@ -55,18 +52,19 @@ final class Waits {
     }
 
     /** All times are on the session's steady clock, except the message's SendingTime. */
-    long sinceMs(int bytes, long sentMs, long lastEmptyMs, long nowMs) {
-        doubtMs = Math.min(doubtMs, doubtAbout(sentMs));
+    long sinceMs(int bytes, long sentMs, boolean hasFraction, long lastEmptyMs, long nowMs) {
+        countsMillis |= sentMs % SECOND_MS != 0;
+        long doubtMs = doubtMs(sentMs, hasFraction);
         if (lastEmptyMs != emptyMs) {
             emptyMs = lastEmptyMs;
-            firstSentMs = sentMs;
+            firstSentMs = sentMs + doubtMs;
             pileBytes = 0;
             clearMs = emptyMs > backedUpUntilMs ? emptyMs : clearMs;
         }
         pileBytes += bytes;
-        readClock(sentMs, nowMs);
+        readClock(sentMs + doubtMs, nowMs);
         long byClockMs = timeOf(sentMs, nowMs);
-        arrivedMs = Math.max(emptyMs, Math.min(byClockMs, emptyMs + sentMs - firstSentMs - doubtMs));
+        arrivedMs = Math.max(emptyMs, Math.min(byClockMs, emptyMs + sentMs - firstSentMs));
         long writtenMs = Math.max(clearMs, byClockMs + doubtMs);
         boolean staysBackedUp = clearMs != emptyMs && nowMs - (byClockMs + 2 * doubtMs) >= WAITED_MS;
         if (nowMs - writtenMs < WAITED_MS) {
@@ -75,6 +73,11 @@ final class Waits {
             backedUpUntilMs = nowMs + REOPENING_MS;
         }
         return Math.min(arrivedMs, writtenMs);
+    }
+
+    /** For a message that was read some time before its turn. */
+    void onRead(long sentMs, boolean hasFraction, long readMs) {
+        readClock(sentMs + doubtMs(sentMs, hasFraction), readMs);
     }
 
     /** Test requests have rising numbers. */
@@ -86,20 +89,21 @@ final class Waits {
     }
 
     /** An answer that seems older than its question shows that the firm's clock has been set back, and by at least how much. */
-    void onAnswer(long number, long sentMs, long nowMs) {
+    void onAnswer(long number, long sentMs, boolean hasFraction, long nowMs) {
         if (question < 0 || number < question) {
             return;
         }
         question = -1;
-        if (timeOf(sentMs, nowMs) + doubtMs + doubtAbout(sentMs) < askedMs) {
+        long doubtMs = doubtMs(sentMs, hasFraction);
+        if (timeOf(sentMs, nowMs) + 2 * doubtMs < askedMs) {
             firmsClock = new TraderClock();
-            readClock(sentMs, askedMs);
+            readClock(sentMs + doubtMs, askedMs);
         }
     }
 
-    /** Going by this time alone. */
-    private static long doubtAbout(long sentMs) {
-        return sentMs % SECOND_MS == 0 ? SECOND_MS - 1 : 0;
+    /** FIX allows whole seconds. Both a message's time and the reading that it is judged by may then be short by this much. */
+    private long doubtMs(long sentMs, boolean hasFraction) {
+        return sentMs % SECOND_MS == 0 && !(hasFraction && countsMillis) ? SECOND_MS - 1 : 0;
     }
 
     private void readClock(long readingMs, long atMs) {
@@ -108,6 +112,6 @@ final class Waits {
     }
 
     private long timeOf(long sentMs, long nowMs) {
-        return nowMs + firmsClock.millisUntil(sentMs, TimeUnit.MILLISECONDS.toNanos(nowMs)) - doubtMs;
+        return nowMs + firmsClock.millisUntil(sentMs, TimeUnit.MILLISECONDS.toNanos(nowMs));
     }
 }

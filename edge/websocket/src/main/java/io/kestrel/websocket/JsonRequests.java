@@ -64,7 +64,7 @@ final class JsonRequests {
         Request request = new Request();
         request.account = account;
         request.action = action;
-        request.number = fields.number("request", 1, Long.MAX_VALUE);
+        request.number = fields.number("request", 0, Long.MAX_VALUE);
         request.deadlineMs = time(fields, "deadline_ms");
         // To a cancel_all, zero means every instrument.
         request.instrument = action == Action.CANCEL_ALL && !everywhere && listed.id() == 0 ? UNLISTED : listed.id();

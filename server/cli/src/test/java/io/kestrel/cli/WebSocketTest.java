@@ -152,6 +152,7 @@ class WebSocketTest extends SharedVenue {
                 first.expect("{'type':'closed','cause':'superseded','retry':false}");
                 second.expect("{'type':'accepted','report':2,'request':2}");
                 second.send(order(2, "I1", "2")).expect("{'type':'resent','request':2,'outcome':'accepted'}");
+                second.send(order(0, "I1", "3")).expect("{'type':'misnumbered','outcome':'too_old'}");
                 second.send(order(2, "I1", "3")).expect("{'type':'misnumbered','outcome':'other_content'}");
                 second.send(order(9, "I1", "3"))
                         .expect("{'type':'misnumbered','outcome':'skips_ahead','last_request':2}");
