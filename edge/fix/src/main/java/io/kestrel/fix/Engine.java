@@ -235,7 +235,8 @@ final class Engine {
                     || !order.fields().is(TargetCompID.FIELD, venueId)) {
                 return false;
             }
-            waitingSinceMs = waits.sinceMs(text.length(), order.sentMs(), order.hasFraction(), waitingSinceMs, receivedMs);
+            waitingSinceMs =
+                    waits.sinceMs(text.length(), order.sentMs(), order.hasFraction(), waitingSinceMs, receivedMs);
             taker.take(order.fields());
         } catch (FieldNotFound | IncorrectTagValue | UnsupportedMessageType e) {
             waitingSinceMs = emptyMs;
