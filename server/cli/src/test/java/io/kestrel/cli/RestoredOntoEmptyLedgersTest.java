@@ -248,6 +248,16 @@ class RestoredOntoEmptyLedgersTest {
             local.ok("start ledger-1");
             local.ok("await ledger-1");
 
+            assertThat(local.ok(restoresDay)).isEqualTo(given);
+
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("since"));
+            for (String ledger : List.of("ledger-1", "ledger-2")) {
+                local.ok("stop " + ledger);
+                disks.erase(ledger);
+            }
+            local.ok("restore --record-only --from " + dir.resolve("new"));
+            local.ok("restore --record-only --from " + dir.resolve("since"));
+            local.ok("up");
             List<String> again = local.ok(restoresDay);
             KnownBug.expectFailure("truss-4", "wire", () -> assertThat(again).isEqualTo(given));
         }

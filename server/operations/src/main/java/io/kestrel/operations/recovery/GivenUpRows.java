@@ -60,6 +60,10 @@ record GivenUpRows(Cluster cluster, Backup backup) {
             return whole;
         }
         try (LedgerRecord record = new LedgerRecord(cluster)) {
+            Optional<Gap> first = firstGivenUp(record, stream);
+            if (first.isPresent()) {
+                return Optional.of(new Limit(first.get().from().id(), first));
+            }
             Piece last = record.read(stream, lastId - 1);
             if (last instanceof Piece.Missing missing && missing.gap().cause() == Gap.Cause.UNPROVED) {
                 // A backup that ends with the jump was taken after it, from the ledgers that statements ask.
@@ -71,6 +75,18 @@ record GivenUpRows(Cluster cluster, Backup backup) {
         } catch (KestrelException unreadable) {
             return Optional.empty();
         }
+    }
+
+    /** Of the backup's last generation, if a restore has ended that. The ledgers may have later rows of it from the bus. */
+    private Optional<Gap> firstGivenUp(LedgerRecord record, String stream) {
+        long lastId = lastIdOf(stream);
+        long generation = Generations.of(lastId);
+        if (Generations.of(record.lastId(stream)) <= generation) {
+            return Optional.empty();
+        }
+        return record.forEach(stream, Generations.start(generation), lastId, block -> {}).stream()
+                .filter(gap -> gap.cause() == Gap.Cause.UNPROVED)
+                .findFirst();
     }
 
     private long askPlans(String stream) throws IOException {
