@@ -36,12 +36,19 @@ The fixes through heart-3, D4, J17 and admin-3 were timed on a host that withhel
 | 0.5.0 | 15.4, 9.1, 10.5 | 40, 20, 38 | 105, 34, 40 | 15.5, 15.3, 15.4 |
 | With those fixes | 16.9, 20.3, 9.2 | 36, 42, 20 | 68, 62, 3 | 15.6, 16.0, 16.1 |
 
-The last product code (0957964e) was timed with the first command. All the fixes together cost 2.1 to 3.6 ms at p50, which is 30 to 60%, and up to 0.9 cores.
+Nearly the last code of the nodes (0957964e) was timed with the first command. All the fixes together cost 2.1 to 3.6 ms at p50, which is 30 to 60%, and up to 0.9 cores.
 
 | Code | A trade's p50, ms | p99, ms | Processor time withheld, s | The cluster's cores |
 | --- | --- | --- | --- | --- |
 | 0.5.0 | 6.8, 7.8, 6.2 | 15.5, 29.9, 12.0 | 3, 31, 3 | 16.0, 15.4, 15.2 |
 | 0957964e | 8.9, 10.2, 9.8 | 26.9, 26.2, 31.4 | 14, 11, 9 | 16.0, 15.9, 16.1 |
+
+a766cac7, whose probes carry a clock, was timed on a host that withheld so much that the figures say little.
+
+| Code | A trade's p50, ms | p99, ms | Processor time withheld, s | The cluster's cores |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 122, 23.8, 25.4 | 736, 52, 52 | 530, 176, 149 | 15.4, 15.2, 15.2 |
+| a766cac7 | 122, 46.7, 31.8 | 617, 130, 79 | 433, 199, 133 | 15.4, 15.7, 16.0 |
 
 A [switchover at peak load](bug-w3-switchover-at-peak-load.md) has become slower too.
 

@@ -497,3 +497,13 @@ A model that wrote none of them read the changes to tests from 1e27e3ea to f93d7
 | `MarketsTest`, for ribs-6 | Demands less. Equal lots and cash from a Java or binary client still mean a buy by cash alone, and are reduced |
 | `FixSessionTest`, for stored deadlines | Looser alone, and about as strict with `TraderPortTest`. Neither covers the wiring in `FixConnection` |
 | `Wiretap`, and the simulator's healing | Slightly looser, with good reason |
+
+## After the fixes for quoin and truss
+
+A model that wrote none of them reviewed the changes to tests from a766cac7 to 26f343f3. No limit, timeout, workload or seed had changed.
+
+| Test | Verdict |
+| --- | --- |
+| `Wiretap`, for [seed 60019358](bug-seed-60019358-checker-misses-a-slow-turn.md) | Looser, with good reason: a slow receiver's time with a block may excuse a late order's cancel. It still caught a wait that was overstated by 5 ms |
+| `OldDaysTest` | At least as strict. It now waits until both ledgers have posted, within the same 120 s |
+| `DaybookTest`, for [truss-3](bug-truss-3-entries-behind-an-excused-gap.md) | It demanded a statement whose balances were wrong, and now demands the failure |
