@@ -1,0 +1,7 @@
+# corbel-2 (open): a maker's fill that nobody published is missing from the day
+
+Found on real processes by a model that tested the recovery fixes. oms-2 died with an order on its way to matching. The maker in oms-1 got its fill and spent the proceeds. After a restore, its day lacked the sale and had a negative balance. This breaks LED-10.
+
+**Cause, by reading.** `RecordProof` takes the bus's tail of trades-2 for the end. Nothing compares the results that oms-1 had settled with those that trades-2 covers.
+
+No fix was tried, and no test shows it.

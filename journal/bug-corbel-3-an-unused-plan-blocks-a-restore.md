@@ -1,0 +1,7 @@
+# corbel-3 (open): a plan that was never used makes a restore refuse
+
+Found on real processes by a model that tested the recovery fixes. A plan was written for an older backup, and then one for the newest. `restore --plan` refused, although no restore had run. The refusal added for attic-8 brought this in, and is kept, since a changed day is worse.
+
+**Cause, by reading.** `GivenUpRows.closerOf` counts every plan in `generations/`. One host cannot prove that a plan never ran on another.
+
+No fix was tried, and no test shows it.
