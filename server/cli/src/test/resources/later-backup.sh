@@ -1,6 +1,7 @@
-# later-backup.sh kept|lost FOLDER WITNESSES KESTREL...: run as root of a new network namespace.
+# later-backup.sh kept|lost|unused FOLDER WITNESSES KESTREL...: run as root of a new network namespace.
 # Restores the older of two backups onto lost disks. Then restores the later one while ledger-1 is empty and ledger-2 is on
 # another host, with the first restore's plan kept or lost. Prints how the statement of the first restore's day has changed.
+# With "unused", the older backup is only planned for.
 set -eu
 plan=$1 folder=$2 witnesses=$3
 shift 3
@@ -24,6 +25,13 @@ kestrel withdraw --account 1 --asset 0 --amount 300 --id payout
 kestrel backup --hold-ms 1000 --to "$folder/new"
 kestrel down
 rm -r "$folder"/data/*
+if [[ $plan == unused ]]; then
+    ip address del 10.9.0.2/32 dev lo
+    restore old --bus-lost --accept-data-loss --generation 2 --write-plan "$folder/unused"
+    restore new --bus-lost --accept-data-loss --generation 3 --write-plan "$folder/plan"
+    restore new --plan "$folder/plan" 2>&1 || echo "restore exited with $?"
+    exit 0
+fi
 restore old --bus-lost --accept-data-loss --generation 2
 kestrel up
 kestrel repair-bus --consumers-from "$folder/old"
@@ -41,7 +49,8 @@ kestrel down
 rm -r "$folder/data/ledger-1"
 [[ $plan == kept ]] || rm "$folder/generations/2.plan"
 ip address del 10.9.0.2/32 dev lo
-restore new --bus-lost --accept-data-loss --generation 3 --write-plan "$folder/plan"
+restore new --bus-lost --accept-data-loss --generation 3 --write-plan "$folder/stale"
+restore new --bus-lost --accept-data-loss --generation 4 --write-plan "$folder/plan"
 restore new --plan "$folder/plan" 2>&1 || echo "restore exited with $?"
 ip address add 10.9.0.2/32 dev lo
 # Now both ledgers are on this host.

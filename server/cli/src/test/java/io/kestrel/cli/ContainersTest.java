@@ -94,6 +94,17 @@ class ContainersTest {
     }
 
     @Test
+    void aPlanThatWasNeverCarriedOutPreventsNoRestore() throws IOException {
+        inANamespace(
+                "bash",
+                "later-backup.sh unused",
+                (printed, witnesses) -> KnownBug.expectFailure(
+                        "corbel-3",
+                        "an earlier plan gives up rows",
+                        () -> assertThat(printed).doesNotContain("restore exited with 1")));
+    }
+
+    @Test
     void aWitnessOnADiskIsRefusedAndListeningBeyondLoopbackNeedsTls() throws IOException {
         try (TestCluster local = new TestCluster(dir)) {
             Path file = Cluster.fileIn(dir);

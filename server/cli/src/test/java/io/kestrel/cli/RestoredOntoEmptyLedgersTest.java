@@ -3,11 +3,13 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.kestrel.client.OmsClient;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.site.StandbyStatus;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Outcome;
 import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -326,6 +328,48 @@ class RestoredOntoEmptyLedgersTest {
 
             List<String> again = local.ok(restoresDay);
             KnownBug.expectFailure("truss-7", "payout", () -> assertThat(again).isEqualTo(given));
+        }
+    }
+
+    @Test
+    void noEntryIsPrintedBehindAFillThatALostGroupNeverPublished(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
+            for (int seller : List.of(1, 3)) {
+                local.ok("deposit --account " + seller + " --asset 1 --amount 7 --id stock-" + seller);
+            }
+            local.ok("deposit --account 2 --asset 0 --amount 700 --id cash");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("old"));
+            try (Cluster cluster = local.open()) {
+                try (var maker = new TestTrader(cluster, cluster.tradeKey(1));
+                        var taker = new TestTrader(cluster, cluster.tradeKey(2))) {
+                    assertThat(maker.sell(1, 100, 7)).isEqualTo(Outcome.ACCEPTED);
+                    // So the taker's group cannot publish the trade.
+                    local.ok("stop bus-1-a");
+                    assertThat(taker.buy(1, 100, 7)).isEqualTo(Outcome.ACCEPTED);
+                }
+                local.ok("stop oms-2-a");
+                local.ok("start bus-1-a");
+                OmsClient makers = cluster.venue().groups().get(0);
+                assertThat(Await.until(TestCluster.PATIENCE, () -> makers.venue().openOrders() == 0))
+                        .isTrue();
+                try (var maker = new TestTrader(cluster, cluster.tradeKey(1));
+                        var other = new TestTrader(cluster, cluster.tradeKey(3))) {
+                    assertThat(other.sell(1, 100, 7)).isEqualTo(Outcome.ACCEPTED);
+                    assertThat(maker.buy(1, 100, 7)).isEqualTo(Outcome.ACCEPTED);
+                }
+            }
+            NodeConfig ledger = local.process("ledger-1").node();
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> KeeperFaultsTest.number(ledger, "SELECT COUNT(*) FROM trades") > 0))
+                    .isTrue();
+            local.ok("down");
+            new Disks(local, dir).erase("oms-2-a");
+            local.ok("restore --accept-data-loss --from " + dir.resolve("old"));
+            local.ok("up");
+
+            String day = local.run(statementOfADayThatEndsNow()).out();
+            KnownBug.expectFailure("corbel-2", ",-700,-700", () -> assertThat(day).doesNotContain(",-700,-700"));
         }
     }
 

@@ -26,8 +26,11 @@ record GivenUpRows(Cluster cluster, Backup backup) {
 
     /** Refuses a restore of the whole venue that would bring back such rows, while one of the other ledgers cannot say so. */
     void requireKnown(String stream, Plan plan, List<NodeConfig> others) throws IOException {
-        Optional<Plan> closer = closerOf(stream, plan.generation() - 1)
-                .filter(earlier -> lastKeptId(stream, earlier) < lastIdOf(stream));
+        Optional<Plan> closer = closerOf(stream, plan.generation() - 1);
+        // One that keeps every row may never have been carried out.
+        while (closer.isPresent() && lastKeptId(stream, closer.get()) == lastIdOf(stream)) {
+            closer = closerOf(stream, closer.get().generation() - 1);
+        }
         if (closer.isEmpty() || askLedgers(stream).isPresent()) {
             return;
         }
@@ -36,10 +39,10 @@ record GivenUpRows(Cluster cluster, Backup backup) {
                 LedgerRecord.endIn(cluster, ledger, stream);
             } catch (KestrelException e) {
                 throw new KestrelException(
-                        "an earlier restore has given up rows of " + stream + " that this backup has, and "
+                        "an earlier plan gives up rows of " + stream + " that this backup has, and "
                                 + ledger.name() + " may have finished days without them: " + e.getMessage()
-                                + "\nNothing was changed. Restore that ledger's host first, and start the ledger. If no ledger has"
-                                + " the record any more, remove generations/"
+                                + "\nNothing was changed. Restore that ledger's host first, and start the ledger. If that plan was never"
+                                + " carried out, or no ledger has the record any more, remove generations/"
                                 + closer.get().generation()
                                 + ".plan from beside the cluster's file.",
                         e);
