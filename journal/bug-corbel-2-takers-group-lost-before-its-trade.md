@@ -4,4 +4,6 @@ Found on real processes by a model that tested the recovery fixes. oms-2 died wi
 
 **Cause, by reading.** `RecordProof` takes the bus's tail of trades-2 for the end. Nothing compares the results that oms-1 had settled with those that trades-2 covers.
 
-No fix was tried, and no test shows it.
+No fix was tried.
+
+**Test.** `RestoredOntoEmptyLedgersTest.noEntryIsPrintedBehindAFill*`, an expected failure.

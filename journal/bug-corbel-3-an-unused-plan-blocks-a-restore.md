@@ -4,4 +4,6 @@ Found on real processes by a model that tested the recovery fixes. A plan was wr
 
 **Cause, by reading.** `GivenUpRows.closerOf` counts every plan in `generations/`. One host cannot prove that a plan never ran on another.
 
-No fix was tried, and no test shows it.
+Counting only plans in which a replica has run here would let a host with only a ledger through. So the refusal stays, and now names this case and its way out.
+
+**Test.** `ContainersTest.aPlanThatWasNeverCarriedOutPreventsNoRestore`, an expected failure.
