@@ -6,4 +6,4 @@ Found on real processes by a model that tested the core.
 
 **Cause and fix.** The parser took only numbers from 1. It now passes 0 on, as the binary protocol does. A negative number is still malformed.
 
-**Test.** `WebSocketTest` sends it beside the other misnumbered requests. Only the tester's script was run without the fix.
+**Test.** `WebSocketTest` sends it beside the other misnumbered requests. It fails without the fix.

@@ -8,4 +8,4 @@ Found on real processes by a model that tested the clients and connectors.
 
 **Fix.** Until the other ports are open, the status says that the gateway waits for them. Opening them first would have delayed binary traders.
 
-**Test.** `AwaitTest.aGatewayIsReadyOnlyWithAllItsPortsOpen`. The bug is a race, and this test has not been run without the fix.
+**Test.** `AwaitTest.aGatewayIsReadyOnlyWithAllItsPortsOpen`. The bug is a race. The test failed in its one run without the fix.

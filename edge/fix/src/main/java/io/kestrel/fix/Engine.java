@@ -313,8 +313,7 @@ final class Engine {
     }
 
     void onTestAnswer(long number, Message heartbeat) throws FieldNotFound {
-        Message.Header header = heartbeat.getHeader();
-        waits.onAnswer(number, epochMs(header.getUtcTimeStamp(SendingTime.FIELD)), hasFraction(header), receivedMs);
+        waits.onAnswer(number, epochMs(heartbeat.getHeader().getUtcTimeStamp(SendingTime.FIELD)), receivedMs);
     }
 
     boolean isLoggedOn() {

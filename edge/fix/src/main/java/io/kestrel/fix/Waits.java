@@ -89,12 +89,13 @@ final class Waits {
     }
 
     /** An answer that seems older than its question shows that the firm's clock has been set back, and by at least how much. */
-    void onAnswer(long number, long sentMs, boolean hasFraction, long nowMs) {
+    void onAnswer(long number, long sentMs, long nowMs) {
         if (question < 0 || number < question) {
             return;
         }
         question = -1;
-        long doubtMs = doubtMs(sentMs, hasFraction);
+        // One padded second must not replace all that is known of the clock.
+        long doubtMs = doubtMs(sentMs, false);
         if (timeOf(sentMs, nowMs) + 2 * doubtMs < askedMs) {
             firmsClock = new TraderClock();
             readClock(sentMs + doubtMs, askedMs);

@@ -2,6 +2,7 @@ package io.kestrel.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,7 +86,7 @@ class WaitsTest {
 
         for (long nowMs = 9_101; nowMs < 12_000; nowMs += 100) {
             assertThat(sinceMs(BYTES, nowMs - 7_000, nowMs - 1, nowMs)).isLessThan(nowMs - 6_990);
-            onAnswer(0, nowMs - 7_000, nowMs);
+            waits.onAnswer(0, nowMs - 7_000, nowMs);
         }
     }
 
@@ -94,7 +95,7 @@ class WaitsTest {
         sinceMs(BYTES, 100_001, 100_000, 100_001);
         sinceMs(FULL_SOCKET, 90_101, 100_050, 100_400);
         waits.onQuestion(1, 100_410);
-        onAnswer(1, 90_450, 100_490);
+        waits.onAnswer(1, 90_450, 100_490);
 
         for (long nowMs = 100_501; nowMs < 108_000; nowMs += 100) {
             assertThat(sinceMs(BYTES, nowMs - 10_000, nowMs - 1, nowMs)).isBetween(nowMs - 40, nowMs);
@@ -177,7 +178,31 @@ class WaitsTest {
     }
 
     @Test
-    void thatWaitAgesNoFreshMessage() {
+    void soIsOneWhoseLogonWaitedInTheSocket() {
+        waits.onRead(1_305, true, 3_300);
+        sinceMs(BYTES, 1_305, 1_300, 3_300);
+        sinceMs(FULL_SOCKET, 1_305, 1_300, 3_301);
+
+        long sinceMs = sinceMs(BYTES, 1_305, 3_399, 3_400);
+
+        KnownBug.expectFailure(
+                "mullion-3", "its age", () -> assertThat(sinceMs).as("its age").isBetween(1_300L, 1_310L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAnswerInWholeSecondsAmongMillisecondsShowsNoStepBack(boolean padded) {
+        sinceMs(BYTES, 1_001, 1_000, 1_001);
+        waits.onQuestion(1, 1_900);
+        waits.sinceMs(BYTES, 1_000, padded, 1_900, 1_901);
+        waits.onAnswer(1, 1_000, 1_901);
+        sinceMs(FULL_SOCKET, 2_001, 2_000, 9_000);
+
+        assertThat(sinceMs(BYTES, 2_101, 9_100, 9_101)).isLessThanOrEqualTo(2_103);
+    }
+
+    @Test
+    void aLogonsWaitAgesNoFreshMessage() {
         waits.onRead(1_305, true, 1_306);
         sinceMs(BYTES, 1_305, 1_300, 3_300);
 
@@ -187,9 +212,5 @@ class WaitsTest {
     /** A time on the second is written without a fraction. */
     private long sinceMs(int bytes, long sentMs, long lastEmptyMs, long nowMs) {
         return waits.sinceMs(bytes, sentMs, sentMs % 1_000 != 0, lastEmptyMs, nowMs);
-    }
-
-    private void onAnswer(long number, long sentMs, long nowMs) {
-        waits.onAnswer(number, sentMs, sentMs % 1_000 != 0, nowMs);
     }
 }
