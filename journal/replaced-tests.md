@@ -507,3 +507,5 @@ A model that wrote none of them reviewed the changes to tests from a766cac7 to 2
 | `Wiretap`, for [seed 60019358](bug-seed-60019358-checker-misses-a-slow-turn.md) | Looser, with good reason: a slow receiver's time with a block may excuse a late order's cancel. It still caught a wait that was overstated by 5 ms |
 | `OldDaysTest` | At least as strict. It now waits until both ledgers have posted, within the same 120 s |
 | `DaybookTest`, for [truss-3](bug-truss-3-entries-behind-an-excused-gap.md) | It demanded a statement whose balances were wrong, and now demands the failure |
+
+Another model found that a98d6733 had deleted one case of `WaitsTest`, and dropped a Logon on the second from another. The first is [back](bug-mullion-1-a-padded-answer-seemed-a-step-back.md), and the second is an [expected failure](bug-mullion-2-4-fresh-fix-orders-seem-old.md).

@@ -150,13 +150,47 @@ class WaitsTest {
     @ValueSource(booleans = {false, true})
     void wholeSecondsDoNotKeepABurstGoing(boolean padded) {
         waits.sinceMs(BYTES, padded ? 0 : 501, true, 500, 501);
+
+        assertThat(sinceMsLongAfterABurstInWholeSeconds(padded)).isEqualTo(5_949);
+    }
+
+    @Test
+    void norDoPaddedOnesAfterALogonInMilliseconds() {
+        sinceMs(BYTES, 501, 500, 501);
+
+        expectAged("mullion-2", sinceMsLongAfterABurstInWholeSeconds(true), 5_949);
+    }
+
+    /** A heartbeat without a fraction, or a first message whose milliseconds happen to be zero. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneDoubtedTimeAgesNoLaterMessageInMilliseconds(boolean first) {
+        if (!first) {
+            sinceMs(BYTES, 1_501, 1_500, 1_501);
+        }
+        waits.sinceMs(BYTES, 2_000, first, 1_999, 2_000);
+        sinceMs(FULL_SOCKET, 2_001, 1_999, 2_030);
+        for (long nowMs = 2_051; nowMs < 5_900; nowMs += 20) {
+            sinceMs(BYTES, nowMs, nowMs - 1, nowMs);
+        }
+
+        expectAged("mullion-4", sinceMs(BYTES, 5_950, 5_949, 5_950), 5_949);
+    }
+
+    private static void expectAged(String bug, long sinceMs, long arrivedMs) {
+        KnownBug.expectFailure(
+                bug,
+                "a fresh message",
+                () -> assertThat(sinceMs).as("a fresh message").isGreaterThanOrEqualTo(arrivedMs));
+    }
+
+    private long sinceMsLongAfterABurstInWholeSeconds(boolean padded) {
         waits.sinceMs(BYTES, 1_000, padded, 1_001, 1_002);
         waits.sinceMs(FULL_SOCKET, 2_000, padded, 2_020, 2_050);
         for (long nowMs = 2_150; nowMs < 5_900; nowMs += 100) {
             waits.sinceMs(BYTES, nowMs - nowMs % 1_000, padded, nowMs - 1, nowMs);
         }
-
-        assertThat(waits.sinceMs(BYTES, 5_000, padded, 5_949, 5_950)).isEqualTo(5_949);
+        return waits.sinceMs(BYTES, 5_000, padded, 5_949, 5_950);
     }
 
     @ParameterizedTest
