@@ -4,6 +4,6 @@ Found by a model that tested the fix of [truss-4](bug-truss-4-a-gap-in-the-middl
 
 **Cause.** The backup was cut at the first such gap.
 
-**Fix.** Once the ledger has that gap, it is given the rest. If the backup's generation has several such gaps, the backup is still cut at the first.
+**Fix.** ebbbcf88 gave the ledger the rest once it had the gap, but still cut a backup with several gaps at the first. It is reverted, with the fix of truss-4, so no code cuts there now.
 
-**Test.** `RestoredOntoEmptyLedgersTest.aLaterBackupFillsNoGapThatEndsBeforeItDoes` checks that a stopped ledger has got those rows. That check was not run without the fix.
+**Test.** None of its own. The tester's script passed on the code from before that fix.

@@ -1,6 +1,4 @@
-# truss-4: a later backup fills a gap that ends before it does
-
-**Fixed, unless no ledger that can be read has the gap.**
+# truss-4 (open): a later backup fills a gap that ends before it does
 
 Found by a model that tested the operator's tools. Both ledgers lost their databases, recorded a gap, and got later rows from the bus. An older backup was restored, which made the gap `unproved`.
 One ledger was then emptied and given a later backup with `restore --record-only`. The finished day gained the gap's entries. This breaks LED-11.
@@ -9,10 +7,9 @@ One ledger was then emptied and given a later backup with `restore --record-only
 
 **Narrowed.** Since [truss-3](bug-truss-3-entries-behind-an-excused-gap.md) the day is not given at all if it has an entry behind the gap. So the bug needs later rows that move no funds.
 
-**Fix.** If the ledgers are in a later generation than the backup, `GivenUpRows` reads their copy of its last generation, and cuts the backup at the first `unproved` gap.
+**What failed.** 47654343 read the other ledgers' copy of the backup's last generation, and cut the backup at the first `unproved` gap. That closed this case while another ledger had the gap.
+It caused [soffit-1](bug-soffit-1-rows-behind-a-gap-were-left-out.md), which ebbbcf88 mended for one gap, and [soffit-2](bug-soffit-2-one-ledgers-stale-gap.md), a wrong statement no less bad than this one. Both commits are reverted.
 
-**Cost.** Restoring a backup from before the last lossy restore reads that generation's record once more.
+**What to try.** One ledger's gap does not show that no statement had the rows. The restore's plan should list what no ledger had, and be the only judge of it.
 
-**Left.** If every ledger has been emptied, only the plan could show the gap, and it lists none. The planner would have to read each ledger's gaps, which no call gives it short of reading the whole record.
-
-**Test.** `RestoredOntoEmptyLedgersTest.aLaterBackupFillsNoGapThatEndsBeforeItDoes` failed without the fix. It ends with what is left, as an expected failure.
+**Test.** `RestoredOntoEmptyLedgersTest.aLaterBackupFillsNoGapThatEndsBeforeItDoes`, an expected failure.

@@ -247,21 +247,9 @@ class RestoredOntoEmptyLedgersTest {
             local.ok("stop ledger-1");
             disks.erase("ledger-1");
             local.ok("restore --record-only --from " + dir.resolve("new"));
-            // The backup has given it the rows behind the gap, for it does not run yet.
-            awaitChange(local, "ledger-1", "detail LIKE 'revoke%'");
             local.ok("start ledger-1");
             local.ok("await ledger-1");
 
-            assertThat(local.ok(restoresDay)).isEqualTo(given);
-
-            local.ok("backup --hold-ms 1000 --to " + dir.resolve("since"));
-            for (String ledger : List.of("ledger-1", "ledger-2")) {
-                local.ok("stop " + ledger);
-                disks.erase(ledger);
-            }
-            local.ok("restore --record-only --from " + dir.resolve("new"));
-            local.ok("restore --record-only --from " + dir.resolve("since"));
-            local.ok("up");
             List<String> again = local.ok(restoresDay);
             KnownBug.expectFailure("truss-4", "wire", () -> assertThat(again).isEqualTo(given));
         }
@@ -352,8 +340,7 @@ class RestoredOntoEmptyLedgersTest {
                 local.ok("stop oms-2-a");
                 local.ok("start bus-1-a");
                 OmsClient makers = cluster.venue().groups().get(0);
-                assertThat(Await.until(
-                                TestCluster.PATIENCE, () -> makers.venue().openOrders() == 0))
+                assertThat(Await.until(TestCluster.PATIENCE, () -> makers.venue().openOrders() == 0))
                         .isTrue();
                 try (var maker = new TestTrader(cluster, cluster.tradeKey(1));
                         var other = new TestTrader(cluster, cluster.tradeKey(3))) {
@@ -372,8 +359,7 @@ class RestoredOntoEmptyLedgersTest {
             local.ok("up");
 
             String day = local.run(statementOfADayThatEndsNow()).out();
-            KnownBug.expectFailure(
-                    "corbel-2", ",-700,-700", () -> assertThat(day).doesNotContain(",-700,-700"));
+            KnownBug.expectFailure("corbel-2", ",-700,-700", () -> assertThat(day).doesNotContain(",-700,-700"));
         }
     }
 

@@ -16,12 +16,8 @@ import java.util.Optional;
  * them, and ask every ledger, so no ledger may get them: not even one that has lost its own note of the gap.
  */
 record GivenUpRows(Cluster cluster, Backup backup) {
-    /** What a ledger may get of a stream: the rows through an ID, and then the gap that another ledger has there, and perhaps the rest. */
-    record Limit(long lastId, Optional<Gap> gap, boolean keepsRest) {
-        Limit(long lastId, Optional<Gap> gap) {
-            this(lastId, gap, false);
-        }
-    }
+    /** What a ledger may get of a stream: the rows through an ID, and then the gap that another ledger has there. */
+    record Limit(long lastId, Optional<Gap> gap) {}
 
     /** For a restore of the whole venue, which starts the record anew if no ledger has it. */
     Limit byLedgers(String stream) throws IOException {
@@ -67,14 +63,6 @@ record GivenUpRows(Cluster cluster, Backup backup) {
             return whole;
         }
         try (LedgerRecord record = new LedgerRecord(cluster)) {
-            List<Gap> gaps = givenUp(record, stream);
-            if (!gaps.isEmpty()) {
-                Gap first = gaps.get(0);
-                return Optional.of(new Limit(
-                        first.from().id(),
-                        Optional.of(first),
-                        gaps.size() == 1 && first.to().id() < lastId));
-            }
             Piece last = record.read(stream, lastId - 1);
             if (last instanceof Piece.Missing missing && missing.gap().cause() == Gap.Cause.UNPROVED) {
                 // A backup that ends with the jump was taken after it, from the ledgers that statements ask.
@@ -86,18 +74,6 @@ record GivenUpRows(Cluster cluster, Backup backup) {
         } catch (KestrelException unreadable) {
             return Optional.empty();
         }
-    }
-
-    /** Of the backup's last generation, if a restore has ended that. The ledgers may have later rows of it from the bus. */
-    private List<Gap> givenUp(LedgerRecord record, String stream) {
-        long lastId = lastIdOf(stream);
-        long generation = Generations.of(lastId);
-        if (Generations.of(record.lastId(stream)) <= generation) {
-            return List.of();
-        }
-        return record.forEach(stream, Generations.start(generation), lastId, block -> {}).stream()
-                .filter(gap -> gap.cause() == Gap.Cause.UNPROVED)
-                .toList();
     }
 
     private long askPlans(String stream) throws IOException {

@@ -23,7 +23,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Gives this machine's stopped ledgers whatever a backup has of the record and they lack. No row is taken away. */
@@ -188,18 +187,11 @@ public final class LedgerRestorer {
                     name + "posted " + Wiring.range(postedId, database.cursor().id()) + " from the backup");
         }
         if (!whole) {
-            long throughId = limit.keepsRest()
-                    ? limit.gap().orElseThrow().to().id()
-                    : saved.last().id();
-            report.accept(
-                    name + "left out " + Wiring.range(limit.lastId(), throughId) + ", which a restore has given up");
+            report.accept(name + "left out "
+                    + Wiring.range(limit.lastId(), saved.last().id()) + ", which a restore has given up");
         }
         if (limit.gap().isPresent() && database.cursor().id() >= limit.lastId()) {
             database.passOver(limit.gap().get());
-            if (limit.keepsRest()) {
-                // The database now has the gap, and fills none of that kind.
-                fill(name, saved, new GivenUpRows.Limit(saved.last().id(), Optional.empty()), database);
-            }
         }
     }
 
