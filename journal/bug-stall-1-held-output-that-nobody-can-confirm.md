@@ -1,6 +1,6 @@
 # stall-1: a group waits for output that a rebooted member holds back (seed 70003738, open)
 
-Found by a model that ran the simulator's seeds from 70,000,001 on edd6bbc4. It has not been shown on real processes.
+Found by a model that ran over 6,000 of the simulator's seeds from 70,000,001 on edd6bbc4. No other failed. It has not been shown on real processes.
 
 **How it showed.** `oms-1` had no serving leader 20 s after every fault had ended. Nothing was lost or wrong. It took three things at once:
 

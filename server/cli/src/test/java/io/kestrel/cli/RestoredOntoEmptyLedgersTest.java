@@ -340,7 +340,8 @@ class RestoredOntoEmptyLedgersTest {
                 local.ok("stop oms-2-a");
                 local.ok("start bus-1-a");
                 OmsClient makers = cluster.venue().groups().get(0);
-                assertThat(Await.until(TestCluster.PATIENCE, () -> makers.venue().openOrders() == 0))
+                assertThat(Await.until(
+                                TestCluster.PATIENCE, () -> makers.venue().openOrders() == 0))
                         .isTrue();
                 try (var maker = new TestTrader(cluster, cluster.tradeKey(1));
                         var other = new TestTrader(cluster, cluster.tradeKey(3))) {
@@ -359,7 +360,8 @@ class RestoredOntoEmptyLedgersTest {
             local.ok("up");
 
             String day = local.run(statementOfADayThatEndsNow()).out();
-            KnownBug.expectFailure("corbel-2", ",-700,-700", () -> assertThat(day).doesNotContain(",-700,-700"));
+            KnownBug.expectFailure(
+                    "corbel-2", ",-700,-700", () -> assertThat(day).doesNotContain(",-700,-700"));
         }
     }
 
