@@ -3,7 +3,7 @@ package io.kestrel.platform;
 /** What a process tells the others of its release. */
 public final class Release {
     /** The newest rules that it knows. A release numbers its new fields and its link's version alike. */
-    public static final int RULES = 6;
+    public static final int RULES = 7;
 
     private Release() {}
 }

@@ -18,6 +18,10 @@ public record Rules(int known, int started) {
      */
     public static final int BASELINE = 2;
 
+    public boolean has(Feature feature) {
+        return feature.isIn(started);
+    }
+
     /** What a node that is no replica answers. It can take in whatever a group gives out under these rules. */
     public static Rules ofReader() {
         return new Rules(Release.RULES, Release.RULES);

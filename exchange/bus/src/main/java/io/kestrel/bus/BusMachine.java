@@ -3,6 +3,7 @@ package io.kestrel.bus;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Release;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
@@ -35,7 +36,7 @@ import org.agrona.DirectBuffer;
  * own streams and consumers always have room. Any other stream counts against whoever made it.
  */
 public final class BusMachine implements Machine {
-    private static final int RULES = 6;
+    private static final int RULES = Release.RULES;
 
     /** The first rules' one limit, which any key could use up. */
     private static final int FIRST_MAX_STREAMS = 1024;

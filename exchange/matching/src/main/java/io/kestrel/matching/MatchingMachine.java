@@ -59,8 +59,10 @@ public final class MatchingMachine implements Machine {
     static final int LAYOUT_OF_RULES_4 = 9;
     public static final int LAYOUT_OF_RULES_5 = 10;
     public static final int LAYOUT_OF_RULES_6 = 11;
+    public static final int LAYOUT_OF_RULES_7 = 12;
 
     private final Memory memory = new Memory(LAYOUT_VERSION);
+    private final Memory sinceRules7 = memory.since(LAYOUT_OF_RULES_7);
     private final LongArray lastSequence = memory.array(1);
     private final RulesVersion ruleBook = new RulesVersion(memory);
     private final Queues queues;
@@ -522,7 +524,9 @@ public final class MatchingMachine implements Machine {
             entryTimeMs = timeMs;
             tell(1, states.describe(0, 0));
         }
-        if (ruleBook.hasRules6()) {
+        if (ruleBook.started() >= 7) {
+            sinceRules7.startLayout(LAYOUT_OF_RULES_7);
+        } else if (ruleBook.hasRules6()) {
             memory.startLayout(LAYOUT_OF_RULES_6);
         } else if (ruleBook.hasRules5()) {
             memory.startLayout(LAYOUT_OF_RULES_5);

@@ -22,11 +22,13 @@ import io.kestrel.oms.tables.Occupancy;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Release;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NoOtherCase;
@@ -53,6 +55,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
@@ -67,12 +70,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OmsMachine implements Machine {
     /** The newest version of the rules that this program knows. */
-    public static final int RULES_VERSION = 6;
+    public static final int RULES_VERSION = Release.RULES;
 
     private static final String RESULTS = "results-";
     private static final String RECEIPTS = "receipts-";
     private static final Pattern INPUT =
             Pattern.compile("results-[1-9][0-9]{0,2}|receipts-[1-9][0-9]{0,2}-[1-9][0-9]{0,2}");
+
+    /** The calls and operators' changes that a follower of an earlier release could not apply. */
+    private static final Map<Class<?>, Feature> FEATURES_OF_CALLS = Map.ofEntries(
+            Map.entry(OmsCall.CloseDays.class, Feature.CLOSING_DAYS),
+            Map.entry(OmsCall.KeepConsumers.class, Feature.KEEPING_CONSUMERS),
+            Map.entry(OmsCall.StoreSaves.class, Feature.STORING_SAVES),
+            Map.entry(OmsCall.DescribeOrders.class, Feature.DESCRIBING_ORDERS),
+            Map.entry(OmsCall.ReleaseRequests.class, Feature.RECORD_OF_REQUESTS),
+            Map.entry(OmsCall.SealRequests.class, Feature.RECORD_OF_REQUESTS),
+            Map.entry(OmsCall.RestrictBooks.class, Feature.RESTRICTING_BOOKS),
+            Map.entry(OmsCall.AskTime.class, Feature.ASKING_FOR_TIME),
+            Map.entry(OmsCall.CallRoll.class, Feature.CALLING_THE_ROLL),
+            Map.entry(OmsCall.CompleteClaim.class, Feature.COMPLETING_CLAIMS),
+            Map.entry(OmsCall.CopyClaim.class, Feature.COPYING_CLAIMS));
 
     private final OmsState state = new OmsState();
     private final int group;
@@ -332,37 +349,10 @@ public final class OmsMachine implements Machine {
     @Override
     public String vet(Identity caller, boolean query, DirectBuffer body) {
         OmsCall call = OmsCall.CODEC.decode(body);
-        if (call instanceof OmsCall.CloseDays && !state.venue.hasRules3()) {
-            // A follower of an earlier release could not apply it.
-            return "closing days needs version 3 of the rules";
-        }
-        if (call instanceof OmsCall.KeepConsumers && !state.venue.hasRules4()) {
-            return "keeping consumers needs version 4 of the rules";
-        }
-        if (call instanceof OmsCall.StoreSaves && !state.venue.hasRules5()) {
-            return "storing saves together needs version 5 of the rules";
-        }
-        if (call instanceof OmsCall.DescribeOrders && !state.venue.hasRules5()) {
-            return "describing orders needs version 5 of the rules";
-        }
-        if ((call instanceof OmsCall.ReleaseRequests || call instanceof OmsCall.SealRequests)
-                && !state.venue.hasRules5()) {
-            return "the record of requests needs version 5 of the rules";
-        }
-        if (call instanceof OmsCall.AskTime && !state.venue.hasRules6()) {
-            return "asking for matching's time needs version 6 of the rules";
-        }
-        if (call instanceof OmsCall.CallRoll && !state.venue.hasRules6()) {
-            return "calling the other groups needs version 6 of the rules";
-        }
-        if (call instanceof OmsCall.CompleteClaim && !state.venue.hasRules6()) {
-            return "completing a claim needs version 6 of the rules";
-        }
-        if (call instanceof OmsCall.CopyClaim && !state.venue.hasRules6()) {
-            return "copying a claim needs version 6 of the rules";
-        }
-        if (call instanceof OmsCall.RestrictBooks && !state.venue.hasRules5()) {
-            return "restricting the books needs version 5 of the rules";
+        Feature needed = FEATURES_OF_CALLS.get(
+                call instanceof OmsCall.Admin admin ? admin.change().getClass() : call.getClass());
+        if (needed != null && !state.venue.has(needed)) {
+            return needed.refusal();
         }
         if (call instanceof OmsCall.Admin admin && needsRules5(admin.change()) && !state.venue.hasRules5()) {
             return "this change needs version 5 of the rules; finish the upgrade first";
@@ -485,6 +475,9 @@ public final class OmsMachine implements Machine {
         }
         if (version >= 6) {
             state.memory.startLayout(OmsState.LAYOUT_OF_RULES_6);
+        }
+        if (version >= 7) {
+            state.memory.startLayout(OmsState.LAYOUT_OF_RULES_7);
         }
         if (before < 2 && version >= 2) {
             state.startRules2();

@@ -32,11 +32,14 @@ final class NextRelease {
     NextRelease(Path folder) throws IOException {
         this.folder = Files.createDirectories(folder);
         change("platform/Link", source -> raise(source, "VERSION"));
-        change("oms/OmsMachine", source -> raise(source, "RULES_VERSION"));
         change("platform/Release", source -> raise(source, "RULES"));
         // These have the constants compiled in.
         for (String user : List.of(
-                "platform/real/ClientHandshake", "platform/real/ServerHandshake", "oms/CallRules", "protocol/Rules")) {
+                "platform/real/ClientHandshake",
+                "platform/real/ServerHandshake",
+                "oms/OmsMachine",
+                "oms/CallRules",
+                "protocol/Rules")) {
             change(user, UnaryOperator.identity());
         }
         change("replication/raft/PeerMessage", source -> addField(addField(source, "Append"), "Ack"));

@@ -24,7 +24,9 @@ final class PreviousRelease {
             "0.4.0",
             "5eb6bcf53fd399295365429f6c9a48c6456edd1a",
             "0.5.0",
-            "db272a86eb801fbec0861de07f11ea54f5762262");
+            "db272a86eb801fbec0861de07f11ea54f5762262",
+            "0.6.0",
+            "ed4e304c6e11bf1336ae7f57bd15566f5ece07be");
 
     private final String commit;
     private final Path home;

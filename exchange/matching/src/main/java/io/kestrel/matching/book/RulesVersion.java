@@ -1,6 +1,8 @@
 package io.kestrel.matching.book;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Release;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Rights;
 import io.kestrel.protocol.Rules;
 import io.kestrel.state.LongArray;
@@ -9,11 +11,7 @@ import org.agrona.DirectBuffer;
 
 /** Which version of the matching rules is in force. It changes only through the log, so at one place on all replicas. */
 public final class RulesVersion {
-    /**
-     * Raise it with any change to the results of some request, and keep the old behaviour for lower versions. Version 2
-     * gives results their time.
-     */
-    public static final int KNOWN = 6;
+    public static final int KNOWN = Release.RULES;
 
     private final LongArray started;
 
@@ -39,6 +37,10 @@ public final class RulesVersion {
 
     public int started() {
         return (int) Math.max(1, started.get(0));
+    }
+
+    public boolean has(Feature feature) {
+        return feature.isIn(started.get(0));
     }
 
     public boolean isFirst() {

@@ -18,6 +18,7 @@ public final class OmsState {
     public static final int LAYOUT_OF_RULES_4 = 9;
     public static final int LAYOUT_OF_RULES_5 = 10;
     public static final int LAYOUT_OF_RULES_6 = 11;
+    public static final int LAYOUT_OF_RULES_7 = 12;
 
     public final Memory memory = new Memory(OLDEST_LAYOUT);
     /** For arrays that must stay unchanged until the third rules start. */
@@ -28,6 +29,8 @@ public final class OmsState {
     public final Memory sinceRules5 = memory.since(LAYOUT_OF_RULES_5);
     /** Likewise for the sixth. */
     public final Memory sinceRules6 = memory.since(LAYOUT_OF_RULES_6);
+    /** Likewise for the seventh. */
+    public final Memory sinceRules7 = memory.since(LAYOUT_OF_RULES_7);
 
     public final VenueTable venue = new VenueTable(memory);
     public final Accounts accounts = new Accounts(memory);

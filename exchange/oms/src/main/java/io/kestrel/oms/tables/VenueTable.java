@@ -4,6 +4,7 @@ import io.kestrel.oms.memory.Fingerprint;
 import io.kestrel.oms.memory.RecordList;
 import io.kestrel.oms.memory.UsedIds;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Pricing;
@@ -103,6 +104,10 @@ public final class VenueTable implements Pricing {
     /** Every group starts under version 1. */
     public int rulesVersion() {
         return (int) Math.max(1, rules);
+    }
+
+    public boolean has(Feature feature) {
+        return feature.isIn(rules);
     }
 
     public boolean hasRules2() {

@@ -1,0 +1,44 @@
+package io.kestrel.protocol;
+
+/**
+ * What each version of the rules has added. A state machine asks for a feature by name before it decides, writes or answers in a new way,
+ * so that old logs replay to the same bytes. Released versions are frozen: a new feature takes the newest.
+ */
+public enum Feature {
+    CLOSING_DAYS(3, "closing days"),
+
+    KEEPING_CONSUMERS(4, "keeping consumers"),
+
+    STORING_SAVES(5, "storing saves together"),
+    DESCRIBING_ORDERS(5, "describing orders"),
+    RECORD_OF_REQUESTS(5, "the record of requests"),
+    RESTRICTING_BOOKS(5, "restricting the books"),
+
+    ASKING_FOR_TIME(6, "asking for matching's time"),
+    CALLING_THE_ROLL(6, "calling the other groups"),
+    COMPLETING_CLAIMS(6, "completing a claim"),
+    COPYING_CLAIMS(6, "copying a claim"),
+    ;
+
+    private final int since;
+    private final String description;
+
+    Feature(int since, String description) {
+        this.since = since;
+        this.description = description;
+    }
+
+    /** The version of the rules that brought it. */
+    public int since() {
+        return since;
+    }
+
+    public boolean isIn(long rulesVersion) {
+        return rulesVersion >= since;
+    }
+
+    /** Why a call that needs it cannot enter a log under earlier rules. */
+    public String refusal() {
+        return description + " needs version " + since + " of the rules";
+    }
+}
