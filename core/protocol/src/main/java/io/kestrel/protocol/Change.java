@@ -112,11 +112,18 @@ public record Change(
     public record Listed(Instrument instrument, Terms terms) implements Event {}
 
     /**
-     * Starts an opening, which replaces all that was known of the group. Up to {@link OpeningEnded} come only {@link
-     * SettledThrough}, {@link AssetDefined}, {@link Listed}, {@link Revoked} and {@link OpeningBalance}, in that order.
+     * Starts an opening, which replaces all that was known of the group. Up to {@link OpeningEnded} come only the lines
+     * of a {@link Cutoff}, {@link SettledThrough}, {@link AssetDefined}, {@link Listed}, {@link Revoked} and {@link
+     * OpeningBalance}, in that order.
+     *
+     * @param cutoffLines zero if the opening has no cutoff
      */
     @Tag(6)
-    public record OpeningStarted(Cause cause) implements Event {}
+    public record OpeningStarted(Cause cause, @Since(7) int cutoffLines) implements Event {
+        public OpeningStarted(Cause cause) {
+            this(cause, 0);
+        }
+    }
 
     /**
      * The opening balances include this matching group's fills up to this result, whichever group's trades stream has

@@ -15,7 +15,9 @@ public record Gap(Position from, Position to, Cause cause) {
         /** Their rows do not give the stream's checksum. This is found by reading, and never stored. */
         DAMAGED,
         /** As {@link #RESTORE}, but a lost ledger may have had them, and given a statement with them. No backup fills such a gap. */
-        UNPROVED;
+        UNPROVED,
+        /** They lead to a new generation's IDs. Only that generation's cutoff can say whether any of them count. */
+        JUMP;
 
         public boolean isRestore() {
             return this == RESTORE || this == UNPROVED;
