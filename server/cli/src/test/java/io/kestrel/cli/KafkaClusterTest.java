@@ -23,7 +23,6 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Outcome;
-import io.kestrel.testkit.KnownBug;
 import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -431,14 +430,7 @@ class KafkaClusterTest {
             test.ok("restore --accept-data-loss --from " + folder.resolve("backup"));
             test.ok("up");
 
-            ClusterStatus status = test.awaitStatus(
-                    "health", now -> now.nodes().stream().allMatch(ClusterStatus.NodeState::isHealthy));
-            assertThat(status.stream(RESULTS).orElseThrow().consumedId()).isZero();
-            test.awaitStatus(
-                    "the consumers that do read",
-                    now -> Stream.of("trades-1", "changes-1")
-                            .map(name -> now.stream(name).orElseThrow())
-                            .allMatch(stream -> stream.consumedId() == stream.lastId()));
+            assertOnlyTheIdleConsumerIsBehind(test);
         }
     }
 
@@ -454,14 +446,19 @@ class KafkaClusterTest {
             test.ok("restore --accept-data-loss --from " + folder.resolve("backup"));
             test.ok("up");
 
-            ClusterStatus status =
-                    test.awaitStatus(RESULTS, now -> now.stream(RESULTS).isPresent());
-            long consumedId = status.stream(RESULTS).orElseThrow().consumedId();
-            KnownBug.expectFailure(
-                    "truss-6",
-                    Long.toString(Generations.start(2)),
-                    () -> assertThat(consumedId).isZero());
+            assertOnlyTheIdleConsumerIsBehind(test);
         }
+    }
+
+    private static void assertOnlyTheIdleConsumerIsBehind(TestCluster test) throws IOException {
+        ClusterStatus status =
+                test.awaitStatus("health", now -> now.nodes().stream().allMatch(ClusterStatus.NodeState::isHealthy));
+        assertThat(status.stream(RESULTS).orElseThrow().consumedId()).isZero();
+        test.awaitStatus(
+                "the consumers that do read",
+                now -> Stream.of("trades-1", "changes-1")
+                        .map(name -> now.stream(name).orElseThrow())
+                        .allMatch(stream -> stream.consumedId() == stream.lastId()));
     }
 
     @Test

@@ -128,8 +128,7 @@ public final class Publisher {
 
     /** How much the receiver's consumers are known to have durably committed. */
     public long consumedId() {
-        boolean trimShowsIt = !receiver.outlivesRestores() || Generations.isFounding(buffer.trimmed());
-        return trimShowsIt ? Math.max(consumedId, buffer.trimmedId()) : consumedId;
+        return receiver.outlivesRestores() ? consumedId : Math.max(consumedId, buffer.trimmedId());
     }
 
     /** How much has been consumed, and then held by the receiver for the margin. */
@@ -339,7 +338,8 @@ public final class Publisher {
             if (checked) {
                 // A receiver with another history says nothing about what has been consumed of this one.
                 publishedId = Math.max(publishedId, tail.id());
-                consumedId = Math.min(consumed, publishedId);
+                // No message lies between what the receiver holds and a founding.
+                consumedId = founding && consumed >= held.id() ? tail.id() : Math.min(consumed, publishedId);
                 margin.onHeld(consumedId, sinceNs);
                 logRefill();
             }
