@@ -13,8 +13,8 @@ public record Rules(int known, int started) {
     public static final Codec<Rules> CODEC = Codec.of(Rules.class);
 
     /**
-     * Every node that can join this one's group knows this version. A group below it is new or was stopped
-     * for its upgrade, so its leader starts the newest before anything else. Any other waits until all members and readers know them.
+     * A group below this version is new or was stopped for its upgrade from 0.1.0, so its leader starts the newest before anything
+     * else. Any other goes beyond {@link Release#OLDEST_RULES} only once all its members and readers know how.
      */
     public static final int BASELINE = 2;
 

@@ -61,8 +61,7 @@ public final class OmsClient {
         OmsReply.Done done = changeAsOneOfAll(change, seen);
         if (change instanceof OmsChange.SetTrading trading
                 && trading.state() == TradingState.OPEN
-                && !trading.admissionFirst()
-                && seen.rulesVersion() >= OmsCall.CallRoll.RULES) {
+                && !trading.admissionFirst()) {
             TradingChange pending = new TradingChange(this, trading);
             // No call goes through older matching, so the first wait may end only because that has been upgraded.
             for (int rounds = seen.matching().stream()
@@ -100,9 +99,7 @@ public final class OmsClient {
 
     /** The same for a change that goes through several groups. Give each of them the same random {@code command}, above 1. */
     public void finish(OmsChange.SetTrading change, long command) {
-        if (venue().rulesVersion() >= OmsCall.RestrictBooks.RULES) {
-            call(new OmsCall.RestrictBooks(change.instrument(), command), OmsReply.Done.class);
-        }
+        call(new OmsCall.RestrictBooks(change.instrument(), command), OmsReply.Done.class);
         confirm(new OmsChange.SetTrading(change.instrument(), change.state()));
     }
 
@@ -169,17 +166,14 @@ public final class OmsClient {
                 + "\nThis attempt moved nothing; kestrel history shows whether an earlier one did";
         var uncertain = new KestrelException(cause, failure);
         try {
-            OmsReply.Venue venue = venue();
-            if (venue.rulesVersion() >= 4) {
-                return call(new OmsCall.Admin(identity, transfer, venue.group(), List.of()), OmsReply.Done.class);
-            }
+            return call(new OmsCall.Admin(identity, transfer, venue().group(), List.of()), OmsReply.Done.class);
         } catch (KestrelException e) {
             if (e instanceof Refused && failure instanceof Refused) {
                 throw new Refused(cause);
             }
             uncertain.addSuppressed(e);
+            throw uncertain;
         }
-        throw uncertain;
     }
 
     /** Ends the days before this time for good. A read key is enough. */

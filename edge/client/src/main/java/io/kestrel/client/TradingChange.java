@@ -68,10 +68,6 @@ final class TradingChange {
     }
 
     private static List<String> unconfirmed(OmsReply.Venue first, OmsReply.Venue now, int only) {
-        if (first.matching().isEmpty() || now.matching().isEmpty()) {
-            // A leader of 0.4.0 gives only the sum.
-            return now.awaitingReceipt() == 0 ? List.of() : List.of("matching");
-        }
         return first.matching().stream()
                 .filter(then -> only == 0 || then.group() == only)
                 .filter(then -> now.matching().stream()

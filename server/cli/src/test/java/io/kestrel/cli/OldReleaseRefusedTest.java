@@ -23,8 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldReleaseRefusedTest {
     private static final String AT_HELLO = "which 0.4.0 and earlier lack. " + Link.UPGRADE_STEP;
 
+    private static final String NODE_AT_HELLO = "this node is of release 0.5.0 or earlier. " + Link.UPGRADE_STEP;
+
     @ParameterizedTest
-    @ValueSource(strings = {"0.3.0", "0.4.0"})
+    @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
     void itsCommandsAndNodesChangeNothingHere(String version, @TempDir Path dir) throws IOException {
         PreviousRelease old = new PreviousRelease(version);
         try (TestCluster local = new TestCluster(dir)) {
@@ -44,11 +46,14 @@ class OldReleaseRefusedTest {
             local.ok("down");
             local.ok("up");
             local.ok("register-consumer --stream trades-1 risk");
-            for (String command : List.of(
-                    "halt",
-                    "deposit --account 20 --asset 0 --amount 1 --id late",
-                    "register-consumer --stream trades-1 other",
-                    "retire-consumer --stream trades-1 risk")) {
+            // The commands of 0.5.0 say hello as any client with an admin key does.
+            for (String command : version.equals("0.5.0")
+                    ? List.<String>of()
+                    : List.of(
+                            "halt",
+                            "deposit --account 20 --asset 0 --amount 1 --id late",
+                            "register-consumer --stream trades-1 other",
+                            "retire-consumer --stream trades-1 risk")) {
                 old.run(local, command).failedWith(1, AT_HELLO);
             }
             if (version.equals("0.3.0")) {
@@ -92,8 +97,8 @@ class OldReleaseRefusedTest {
     /** The line names no peer, and others have been refused in the same words before. */
     private static void awaitRefusal(TestCluster local, String node, Instant since) throws IOException {
         Path log = local.process(node).log();
-        Predicate<String> refuses = line ->
-                line.contains(AT_HELLO) && Instant.parse(line.split(" ", 2)[0]).isAfter(since);
+        Predicate<String> refuses = line -> line.contains(NODE_AT_HELLO)
+                && Instant.parse(line.split(" ", 2)[0]).isAfter(since);
         Await.until(TestCluster.PATIENCE, () -> Files.readAllLines(log).stream().anyMatch(refuses));
         assertThat(Files.readAllLines(log)).anyMatch(refuses);
     }

@@ -159,7 +159,7 @@ class RecoveredClaimsTest {
     }
 
     @Test
-    void alsoWhileTheRestoredVenueHasTheFifthRules() throws Exception {
+    void alsoWhenTheBackupHasTheFifthRules() throws Exception {
         PreviousRelease old = new PreviousRelease("0.5.0");
         try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
             Upgrades.create(old, local, " --replicas 1");
@@ -170,7 +170,7 @@ class RecoveredClaimsTest {
             claim(local, "21-25");
             local.ok("down");
             local.ok("restore --accept-data-loss --from " + dir.resolve("backup"));
-            startUnderTheFifthRules(local);
+            startWithoutGateways(local);
 
             local.ok(ADD_TO_THE_SECOND);
 
@@ -179,7 +179,7 @@ class RecoveredClaimsTest {
     }
 
     @Test
-    void aGroupThatCannotLearnOfOneUnderTheFifthRulesGetsNoneOfItsAccounts() throws Exception {
+    void aSurvivorUnderTheFifthRulesLearnsOfOne() throws Exception {
         PreviousRelease old = new PreviousRelease("0.5.0");
         try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
             Upgrades.create(old, local, " --replicas 1 --oms-groups 2");
@@ -189,10 +189,8 @@ class RecoveredClaimsTest {
             old.ok(local, ADD_TO_THE_SECOND);
             claim(local, "19-25");
             local.ok("down");
-            startUnderTheFifthRules(local);
+            startWithoutGateways(local);
             disks.force("oms-2-a", stale);
-
-            local.run(ADD_TO_THE_SECOND).failedWith(1, "a broker has claimed accounts 19-25, and oms-2 needs");
 
             local.ok("up");
             Upgrades.awaitNewestRules(local, "oms-2");
@@ -203,18 +201,18 @@ class RecoveredClaimsTest {
         }
     }
 
-    /** The gateways stay away, which holds the new rules back. */
-    private static void startUnderTheFifthRules(TestCluster local) throws IOException {
+    /** The gateways stay away, which holds the newest rules back. */
+    private static void startWithoutGateways(TestCluster local) throws IOException {
         for (String node : List.of("bus-1-a", "matching-1-a", "oms-1-a", "oms-2-a", "ledger-1")) {
             local.ok("start " + node);
         }
         local.ok("setup");
-        assertThat(rulesOfTheFirstGroup(local)).isEqualTo(5);
+        assertThat(rulesOfTheFirstGroup(local)).isEqualTo(6);
     }
 
     @Test
     void anUpgradeAloneLeavesNoClaimWithoutItsAccountsAndRefusesNone() throws Exception {
-        PreviousRelease old = new PreviousRelease("0.5.0");
+        PreviousRelease old = new PreviousRelease("0.6.0");
         try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
             Upgrades.create(old, local, " --replicas 1 --oms-groups 2");
             claim(local);
@@ -224,7 +222,7 @@ class RecoveredClaimsTest {
             local.ok("add-accounts --from 21 --to 22");
             local.ok("stop oms-1-a");
             local.ok("start oms-1-a");
-            assertThat(rulesOfTheFirstGroup(local)).isEqualTo(5);
+            assertThat(rulesOfTheFirstGroup(local)).isEqualTo(6);
             local.ok("add-accounts --from 23 --to 24");
         }
     }

@@ -96,18 +96,6 @@ class UpgradedVenueTest {
         }
         old.ok(local, "verify");
         old.ok(local, "down");
-        // A gateway that is down holds the new rules back.
-        List<String> others = local.awaitStatus("any", status -> true).nodes().stream()
-                .map(node -> node.name())
-                .filter(name -> !name.equals("gateway-1"))
-                .toList();
-        for (String name : others) {
-            local.process(name).start();
-        }
-        local.awaitStatus(
-                "the others",
-                status -> others.stream().allMatch(name -> status.node(name).isHealthy()));
-        local.run("bust --trade 1-1-1").failedWith(1, "finish the upgrade first");
         local.ok("up");
         for (String group : List.of("oms-1", "oms-2", "matching-1")) {
             Upgrades.awaitNewestRules(local, group);

@@ -298,7 +298,7 @@ public final class Node {
         }
         if (replica.isLeading()) {
             program.onLeadWon();
-            upkeep.onLeadWon(revocations);
+            upkeep.onLeadWon(revocations, rules);
         }
         routes.lead(replica.isLeading() ? new Epoch(config.id(), config.generation(), replica.term()) : null);
         platform.log(replica.isLeading() ? "leading in term " + replica.term() : "no longer leading");

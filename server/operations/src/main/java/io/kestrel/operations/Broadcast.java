@@ -45,32 +45,24 @@ public final class Broadcast {
                 finishEasing(trading);
             }
             awaitCaches();
-        } else if (change instanceof OmsChange.SetLimits limits && limits.account() == 0) {
-            atOnce(1, first -> first.change(limits));
-            spread(limits, first -> {
-                OmsReply.Venue venue = first.venue();
-                return limits.equals(new OmsChange.SetLimits(0, venue.ordersPerSecond(), venue.openOrdersLimit()));
-            });
+        } else if ((change instanceof OmsChange.SetLimits limits && limits.account() == 0)
+                || change instanceof OmsChange.ReportTransfers
+                || change instanceof OmsChange.SetFees) {
+            atOnce(1, first -> first.change(change));
+            spreadSettings();
         } else if (change instanceof OmsChange.OfMarket market) {
             atOnce(1, first -> first.change(market));
             if (!(market instanceof OmsChange.ClearBook)) {
-                spread(market, first -> market.holdsIn(first.listing(market.instrument())));
+                spreadSettings();
             }
             atOnce(1, first -> first.awaitMatching(market.instrument()));
-        } else if (change instanceof OmsChange.ReportTransfers report) {
-            atOnce(1, first -> first.change(report));
-            spread(report, first -> first.venue().reportsTransfers() == report.on());
-        } else if (change instanceof OmsChange.SetFees fees) {
-            atOnce(1, first -> first.change(fees));
-            spread(fees, first -> fees.rates().contains(first.fees(0).rates()));
         } else if (change instanceof OmsChange.Open open) {
             // Another group's resume must not reach the book ahead of the phase.
             atOnce(1, first -> {
                 first.change(open);
                 first.awaitMatching(open.instrument());
             });
-            var phase = new OmsChange.SetPhase(open.instrument(), open.phase());
-            spread(phase, first -> phase.holdsIn(first.listing(open.instrument())));
+            spreadSettings();
             finishEasing(new SetTrading(open.instrument(), TradingState.OPEN));
             awaitCaches();
         } else if (change instanceof OmsChange.Relist relist) {
@@ -85,14 +77,7 @@ public final class Broadcast {
 
     /** Lets an instrument's orders in, once it is in this phase. */
     public void open(int instrument, Phase phase) {
-        if (GroupSettings.hasVersions(groups.get(0))) {
-            send(new OmsChange.Open(instrument, phase));
-            return;
-        }
-        if (groups.stream().anyMatch(group -> group.listing(instrument).rules().phase() != phase)) {
-            send(new OmsChange.SetPhase(instrument, phase));
-        }
-        send(new SetTrading(instrument, TradingState.OPEN));
+        send(new OmsChange.Open(instrument, phase));
     }
 
     /** A closed one is halted in matching before any group but the first knows of it. One that is listed already keeps its state. */
@@ -106,12 +91,6 @@ public final class Broadcast {
             first.change(new OmsChange.ListInstruments(List.of(instrument)));
         }
         copyMarket();
-        // Under older rules, a copy of a listing has no state.
-        if (closed
-                && !groups.stream().allMatch(GroupSettings::hasVersions)
-                && first.listing(instrument.id()).ownState() == TradingState.HALTED) {
-            send(new SetTrading(instrument.id(), TradingState.HALTED));
-        }
     }
 
     /** Must precede each new asset or listing, so that the first group gives out no number that it has lost in a forced admission. */
@@ -138,13 +117,8 @@ public final class Broadcast {
         });
     }
 
-    /** For a setting that the first group has taken. A group under older rules must be sent the change itself. */
-    private void spread(OmsChange change, Predicate<OmsClient> stillHolds) {
-        inOthers(group -> {
-            if (!GroupSettings.copy(groups.get(0), group)) {
-                followFirst(group, change, stillHolds);
-            }
-        });
+    private void spreadSettings() {
+        inOthers(group -> GroupSettings.copy(groups.get(0), group));
     }
 
     private void inOthers(Consumer<OmsClient> step) {

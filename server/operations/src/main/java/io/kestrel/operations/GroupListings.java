@@ -19,7 +19,6 @@ import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * One order-management group's assets and instruments. The first group decides every unit and factor, and the others are
@@ -63,11 +62,7 @@ public record GroupListings(List<Asset> assets, List<Listed> listings) {
                 .toList();
         inBatches(
                 less(first.assets(), theirs.assets), some -> group.change(new OmsChange.CopyListings(some, List.of())));
-        boolean isOlder = !GroupSettings.copy(first, group) && GroupSettings.hasVersions(first);
-        if (isOlder) {
-            // A delisting frees the symbol.
-            sendRulesAsChanges(first, group);
-        }
+        GroupSettings.copy(first, group);
         // The other group's orders must not reach a book ahead of its band, phase or halt.
         missing.stream()
                 .filter(listing -> listing.ownState() != TradingState.OPEN
@@ -77,31 +72,6 @@ public record GroupListings(List<Asset> assets, List<Listed> listings) {
                 .values()
                 .forEach(first::awaitMatching);
         inBatches(missing, some -> group.change(copyOf(some)));
-        if (isOlder) {
-            sendRulesAsChanges(first, group);
-        }
-    }
-
-    /** For a group that takes no copy of settings, and no state with a listing. It is read first, so no later change is undone. */
-    private static void sendRulesAsChanges(OmsClient first, OmsClient group) {
-        OmsReply.Venue seen = group.venue();
-        Map<Integer, OmsReply.Listing> theirs = Venue.instrumentsOf(group).stream()
-                .collect(Collectors.toMap(listing -> listing.instrument().id(), listing -> listing));
-        for (OmsReply.Listing wanted : Venue.instrumentsOf(first)) {
-            int id = wanted.instrument().id();
-            OmsReply.Listing held = theirs.getOrDefault(id, wanted);
-            MarketRules rules = wanted.rules();
-            Stream.<OmsChange.OfMarket>of(
-                            new OmsChange.SetSizes(id, rules.sizes()),
-                            new OmsChange.SetBand(id, rules.bandBps(), 0),
-                            new OmsChange.SetPhase(id, rules.phase()),
-                            new OmsChange.Delist(id))
-                    .filter(change -> change.holdsIn(rules) && !change.holdsIn(held.rules()))
-                    .forEach(change -> group.change(change, seen));
-            if (wanted.ownState() == TradingState.HALTED && held.ownState() == TradingState.OPEN) {
-                group.change(new OmsChange.SetTrading(id, TradingState.HALTED, true), seen);
-            }
-        }
     }
 
     /** Gives the first group the assets, listings and delistings that it has lost and another group has kept. */

@@ -15,23 +15,13 @@ import java.util.stream.Collectors;
 public final class GroupSettings {
     private GroupSettings() {}
 
-    /** Whether a group has started the rules under which settings have versions. */
-    public static boolean hasVersions(OmsClient group) {
-        return group.venue().rulesVersion() >= 6;
-    }
-
     /** Whether the first group has gone on from a log that may lack changes which the others have. */
     static boolean mayHaveLostChanges(OmsClient first) {
-        return hasVersions(first)
-                && first.query(new OmsCall.GetSettings(0), OmsReply.SettingsPage.class).settings().stream()
-                        .anyMatch(settings -> Eras.hasLeapt(0, settings.version()));
+        return first.query(new OmsCall.GetSettings(0), OmsReply.SettingsPage.class).settings().stream()
+                .anyMatch(settings -> Eras.hasLeapt(0, settings.version()));
     }
 
-    /** Returns false, having done nothing, unless both groups {@link #hasVersions have versions}. */
-    public static boolean copy(OmsClient first, OmsClient group) {
-        if (!hasVersions(first) || !hasVersions(group)) {
-            return false;
-        }
+    public static void copy(OmsClient first, OmsClient group) {
         Map<Integer, Long> known =
                 of(group).stream().collect(Collectors.toMap(Settings::instrument, Settings::version));
         GroupListings.inBatches(
@@ -39,7 +29,6 @@ public final class GroupSettings {
                         .filter(settings -> settings.version() > known.getOrDefault(settings.instrument(), 0L))
                         .toList(),
                 some -> group.change(new OmsChange.CopySettings(some)));
-        return true;
     }
 
     private static List<Settings> of(OmsClient group) {

@@ -1,7 +1,6 @@
 package io.kestrel.operations;
 
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.OmsClient;
 import io.kestrel.client.Waiting;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
@@ -23,9 +22,8 @@ public final class LoggedGroups {
     private static final Duration GLANCE = Duration.ofSeconds(2);
 
     /** The log has the number of order-management groups from these rules on. */
-    private static final int SINCE_RULES = 3;
-
     private final Cluster cluster;
+
     private final ClusterConfig config;
 
     public LoggedGroups(Cluster cluster) {
@@ -140,11 +138,9 @@ public final class LoggedGroups {
         if (config.groups("oms") == 1 && config.groups("matching") == 1 && config.groups("bus") <= 1) {
             return;
         }
-        List<OmsClient> groups = cluster.venue().groups();
-        for (int number = 1; number <= groups.size(); number++) {
+        for (int number = 1; number <= config.groups("oms"); number++) {
             int asked = number;
-            if (groups.get(number - 1).venue().rulesVersion() >= SINCE_RULES
-                    && !Await.until(TIMEOUT, () -> hasAll(Waiting.forResult(ask(asked, TIMEOUT))))) {
+            if (!Await.until(TIMEOUT, () -> hasAll(Waiting.forResult(ask(asked, TIMEOUT))))) {
                 throw new KestrelException(
                         "the leader of oms-" + number + " does not know of every group in this file; "
                                 + "copy the file to its host, and run kestrel setup");

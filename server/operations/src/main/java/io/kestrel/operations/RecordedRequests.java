@@ -96,13 +96,10 @@ public record RecordedRequests(Cluster cluster, int omsGroup) {
         }
     }
 
-    /** Has the group end its part, if it keeps a record. */
+    /** Has the group end its part. */
     public void cut(Duration timeout) {
         var members = cluster.config().members("oms-" + omsGroup);
-        if (cluster.connections().oms(members).within(timeout).venue().rulesVersion()
-                >= OmsCall.GetRequestRecord.RULES) {
-            cluster.connections().group(members).call(false, OmsCall.CODEC.encode(new OmsCall.SealRequests()), timeout);
-        }
+        cluster.connections().group(members).call(false, OmsCall.CODEC.encode(new OmsCall.SealRequests()), timeout);
     }
 
     /** Where the group's stream ends now. */
@@ -110,9 +107,6 @@ public record RecordedRequests(Cluster cluster, int omsGroup) {
         OmsClient group = cluster.connections()
                 .oms(cluster.config().members("oms-" + omsGroup))
                 .within(timeout);
-        if (group.venue().rulesVersion() < OmsCall.GetRequestRecord.RULES) {
-            throw new KestrelException("oms-" + omsGroup + " records no requests until its upgrade is finished");
-        }
         return group.query(new OmsCall.GetRequestRecord(), OmsReply.RequestRecord.class)
                 .end();
     }

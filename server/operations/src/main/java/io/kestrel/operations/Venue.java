@@ -37,11 +37,9 @@ public final class Venue {
     private final List<OmsClient> groups;
     private final int matchingGroups;
     private final LoggedGroups logged;
-    private final GroupClaims claims;
 
     public Venue(ClusterConfig config, Connections connections, LoggedGroups logged) {
         this.logged = logged;
-        this.claims = new GroupClaims(config, connections);
         this.groups = IntStream.rangeClosed(1, config.groups("oms"))
                 .mapToObj(group -> connections.oms(config.members("oms-" + group)))
                 .toList();
@@ -50,7 +48,6 @@ public final class Venue {
 
     private Venue(Venue other, Duration limit) {
         logged = other.logged;
-        claims = other.claims;
         groups = other.groups.stream().map(group -> group.within(limit)).toList();
         matchingGroups = other.matchingGroups;
     }
@@ -207,7 +204,7 @@ public final class Venue {
         groups.forEach(group ->
                 group.venue().accounts().forEach(range -> accountsIn(range).forEach(missing::clear)));
         int added = missing.cardinality();
-        claims.copy(groups, omsGroup == 0 ? groups : List.of(groups.get(omsGroup - 1)), missing);
+        GroupClaims.copy(groups, omsGroup == 0 ? groups : List.of(groups.get(omsGroup - 1)), missing);
         int stride = omsGroup == 0 ? groups.size() : 1;
         for (int start = missing.nextSetBit(0); start >= 0; start = missing.nextSetBit(start)) {
             int end = start;

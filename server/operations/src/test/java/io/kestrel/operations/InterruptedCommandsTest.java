@@ -183,9 +183,9 @@ final class InterruptedCommandsTest {
     }
 
     @Test
-    void aChangeOfTickReachesAGroupUnderOlderRules() {
+    void aChangeOfTickReachesTheSecondGroup() {
         machines.discard();
-        machines = new Machines(5);
+        machines = new Machines();
         broadcast.list(new Instrument(1, "ONE", "1", "1", 1), true);
         broadcast.send(new OmsChange.SetBand(1, 500, 100));
         broadcast.send(new OmsChange.SetSizes(1, new Sizes(0, 10, 0, 0)));
@@ -364,13 +364,9 @@ final class InterruptedCommandsTest {
         private boolean secondIsAway;
 
         Machines() {
-            this(OmsMachine.RULES_VERSION);
-        }
-
-        Machines(int secondsRules) {
             matching.startRules(matching.rules().known(), timeMs);
             oms.get(0).startRules(OmsMachine.RULES_VERSION, timeMs);
-            oms.get(1).startRules(secondsRules, timeMs);
+            oms.get(1).startRules(OmsMachine.RULES_VERSION, timeMs);
             var twoGroups = new OmsCall.SetMemory(1L << 30, 1_000_000, 1, oms.size());
             oms.forEach(machine -> machine.onCommand(OmsCall.CODEC.encode(twoGroups), timeMs));
         }

@@ -554,16 +554,6 @@ class MembersTest {
     }
 
     @Test
-    void aRebootedGroupDoesNotWaitForOneThatHasYetToBeUpgraded() {
-        handOver(a, a, b, c);
-        Stream.of(a, b, c, matching).forEach(machine -> machine.host.cutPower());
-
-        matching.startAsPreviousRelease();
-
-        handOver(a, a.start(), b.start(), c.start());
-    }
-
-    @Test
     void aNodeThatHasLostItsDiskVouchesForNobody() {
         goBackBehindTwoReplacements();
         swapDisk(matching, SimDisk.Backup.EMPTY);

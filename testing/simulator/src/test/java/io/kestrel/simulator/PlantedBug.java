@@ -287,11 +287,6 @@ enum PlantedBug {
             "notice.poll(nowNs);",
             "",
             () -> new MembersTest().aBusThatGoesBackAloneElectsNobody(false)),
-    PREVIOUS_RELEASE_ASKED_FOR_A_ROLL(
-            "node/common/RollSurvey",
-            "known() < SINCE_RULES",
-            "known() < 0",
-            () -> new MembersTest().aRebootedGroupDoesNotWaitForOneThatHasYetToBeUpgraded()),
     STALL_RENEWS_EVERY_LEASE(
             "oms/sessions/Leases",
             "+ millis",

@@ -10,13 +10,11 @@ import io.kestrel.node.Node;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
-import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
-import io.kestrel.protocol.Rules;
 import io.kestrel.simulator.exchange.ExchangeSize;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
@@ -32,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Bare nodes, each with a copy of the cluster's file of its own. A host's name starts with the letter of its node. */
@@ -122,32 +119,6 @@ final class Site {
             host.start();
             await(host + " runs", () -> node != null);
             return this;
-        }
-
-        /** Runs a stand-in for a node of 0.5.0, which tells its rules and closes a link that asks for a roll. */
-        void startAsPreviousRelease() {
-            Link.Listener old = new Link.Listener() {
-                @Override
-                public void onOpen(Link link) {}
-
-                @Override
-                public void onFrame(Link link, DirectBuffer frame) {
-                    NodeMessage message = NodeMessage.CODEC.decode(frame);
-                    if (message instanceof NodeMessage.GetRules question) {
-                        link.send(NodeMessage.CODEC.encode(
-                                new NodeMessage.Reply(question.call(), Rules.CODEC.encode(new Rules(5, 5)))));
-                    } else if (message instanceof NodeMessage.GetRoll) {
-                        link.close();
-                    }
-                }
-
-                @Override
-                public void onClose(Link link, String cause) {}
-            };
-            programs.put(
-                    member.address().host(),
-                    (platform, disk, pad) -> platform.network().listen(member.address(), Link.MAX_FRAME_BYTES, old));
-            host.start();
         }
 
         Node node() {

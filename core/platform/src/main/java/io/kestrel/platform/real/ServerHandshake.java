@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
+import io.kestrel.platform.Release;
 import io.kestrel.platform.Scope;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -29,9 +30,6 @@ final class ServerHandshake implements Handshake {
         @Nullable
         String admit(Identity key);
     }
-
-    /** Those of 0.5.0, which offers {@link Proofs#NAMED_VERSION}. Later releases offer the number of their rules. */
-    private static final int OLDEST_RULES = 5;
 
     private final KeyCheck keys;
     private final Tools tools;
@@ -92,7 +90,7 @@ final class ServerHandshake implements Handshake {
 
     @Override
     public int knownRules() {
-        return Math.max(OLDEST_RULES, newest);
+        return newest;
     }
 
     @Override
@@ -116,7 +114,10 @@ final class ServerHandshake implements Handshake {
                     "version: the client speaks " + oldest + " to " + newest + ", the server " + OLDEST_VERSION + " to "
                             + Link.VERSION + (newest < OLDEST_VERSION ? ". " + Link.UPGRADE_STEP : ""));
         }
-        if (newest < Proofs.NAMED_VERSION && (identity.scope().isOfNode() || identity.scope() == Scope.ADMIN)) {
+        if (identity.scope().isOfNode() && newest < Release.OLDEST_RULES) {
+            throw new MalformedException("version: this node is of release 0.5.0 or earlier. " + Link.UPGRADE_STEP);
+        }
+        if (identity.scope() == Scope.ADMIN && newest < Proofs.NAMED_VERSION) {
             throw new MalformedException("version: this key needs " + Proofs.NAMED_VERSION
                     + ", which 0.4.0 and earlier lack. " + Link.UPGRADE_STEP);
         }

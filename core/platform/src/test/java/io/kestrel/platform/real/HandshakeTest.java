@@ -91,7 +91,7 @@ class HandshakeTest {
     }
 
     @Test
-    void aNodeOrAnAdminMustOfferVersionThreeAndANodeShowsTheRulesThatItKnows() throws IOException {
+    void anAdminMustOfferVersionThreeAndANodeTheRulesOfThePreviousRelease() throws IOException {
         for (Scope scope : List.of(Scope.NODE, Scope.GATEWAY, Scope.LEDGER, Scope.ADMIN)) {
             try (RawPeer peer = net.dialRaw()) {
                 peer.send(RawPeer.hello(2, 2, Keys.format(KEYS.issue(new Identity(scope, "old", 1)))));
@@ -101,11 +101,16 @@ class HandshakeTest {
         }
         Key ledger = KEYS.issue(new Identity(Scope.LEDGER, "ledger-1", 1));
         try (RawPeer peer = net.dialRaw()) {
-            byte[] hello = RawPeer.hello(2, 3, Keys.format(ledger));
+            peer.send(RawPeer.hello(2, 5, Keys.format(ledger)));
+
+            assertThat(peer.receiveRefusal()).startsWith("version: ").endsWith(Link.UPGRADE_STEP);
+        }
+        try (RawPeer peer = net.dialRaw()) {
+            byte[] hello = RawPeer.hello(2, 6, Keys.format(ledger));
             peer.send(hello);
             peer.send(RawPeer.signed(2, Keys.format(ledger), hello, peer.receive()));
 
-            assertThat(server.awaitOpen().knownRules()).isEqualTo(5);
+            assertThat(server.awaitOpen().knownRules()).isEqualTo(6);
         }
     }
 

@@ -10,8 +10,6 @@ import java.util.List;
  * groups until one of them has it on record. The first logon that they have all answered puts it there.
  */
 final class KeyClaim {
-    private static final int RULES = 6;
-
     private final RangeSession session;
     private final List<OmsGroup> answered = new ArrayList<>();
     private final List<OmsGroup> untold = new ArrayList<>();
@@ -29,11 +27,7 @@ final class KeyClaim {
         return answered.contains(group);
     }
 
-    void ask(OmsGroup group, int rulesVersion) {
-        if (rulesVersion < RULES) {
-            answered.add(group);
-            return;
-        }
+    void ask(OmsGroup group) {
         session.call(
                 group,
                 new OmsCall.GetClaim(

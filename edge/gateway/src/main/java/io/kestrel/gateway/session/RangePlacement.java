@@ -86,10 +86,10 @@ final class RangePlacement {
         for (OmsGroup group : groups) {
             session.call(group, new OmsCall.GetVenue(), reply -> {
                 awaited.remove(group);
-                if (reply instanceof OmsReply.Venue venue && venue.rulesVersion() >= RangeSession.RULES) {
+                if (reply instanceof OmsReply.Venue venue) {
                     onVenue(session, group, venue, awaited.isEmpty());
                 } else if (!session.hasJoined()) {
-                    session.close(CloseCause.UNAVAILABLE, "order management takes no brokers before it is upgraded");
+                    session.close(CloseCause.UNAVAILABLE, "order management did not describe its accounts");
                 }
             });
         }
@@ -102,7 +102,7 @@ final class RangePlacement {
             holdsAny |= learn(group, held, session.keyRange());
         }
         if (holdsAny && groups.size() > 1) {
-            session.claim.ask(group, venue.rulesVersion());
+            session.claim.ask(group);
         }
         int unknown = session.hasJoined() ? 0 : joinOrFindUnknown(session);
         if (unknown != 0 && isLast) {

@@ -29,9 +29,6 @@ import org.agrona.collections.Int2ObjectHashMap;
  * numbers, and a {@link Leg} in each group passes on whatever that reports.
  */
 public final class RangeSession extends BaseSession {
-    /** The version of the rules that it needs. */
-    static final int RULES = 5;
-
     private static final AccountRange NO_ACCOUNTS = new AccountRange(1, 0, 1);
 
     final Outflow outflow = new Outflow(this);

@@ -108,9 +108,6 @@ public final class KeyCommands {
         @Override
         public void run(Cluster cluster) throws IOException {
             Identity named = identity();
-            if (named.scope().isOfNode()) {
-                cluster.secrets().ownKeys().requireKnownTo(cluster);
-            }
             Revocation revocation = new Revocation(
                     cluster.venue().groups(),
                     named,

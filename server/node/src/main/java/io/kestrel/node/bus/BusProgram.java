@@ -45,7 +45,7 @@ public final class BusProgram implements Program {
         this.node = node;
         guests = new Guests(
                 node.adapter(), node.buffers(), node.config().tuning().streamBudgetBytes());
-        guestCommits = new GuestCommits(node.adapter(), node.buffers(), node.proposer());
+        guestCommits = new GuestCommits(node.buffers(), node.proposer());
         guestEnds = new GuestEnds(node.adapter());
         consumerCopy = consumerCopyOf(false, false);
         newBus = new NewBus(node, List.of(), null, consumerCopy);

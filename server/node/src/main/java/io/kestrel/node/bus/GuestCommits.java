@@ -3,7 +3,6 @@ package io.kestrel.node.bus;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Position;
-import io.kestrel.stream.apply.MachineAdapter;
 import io.kestrel.stream.apply.Proposer;
 import io.kestrel.stream.buffer.Buffers;
 import io.kestrel.stream.buffer.Cursor;
@@ -22,20 +21,15 @@ import org.agrona.DirectBuffer;
  * has been committed cannot change during one lead.
  */
 final class GuestCommits {
-    /** From these rules on a commit needs its proof. Until then the clients of 0.4.0, which send none, go unchecked. */
-    private static final int RULES = 5;
-
     private record Lookup(Cursor cursor, Consumer<Optional<Position>> done) {}
 
-    private final MachineAdapter adapter;
     private final Buffers buffers;
     private final Proposer proposer;
 
     /** A session gets one a turn, since each may load and sum a page. Its window of unanswered calls bounds the rest. */
     private final Map<CallerSession, Deque<Lookup>> lookups = new LinkedHashMap<>();
 
-    GuestCommits(MachineAdapter adapter, Buffers buffers, Proposer proposer) {
-        this.adapter = adapter;
+    GuestCommits(Buffers buffers, Proposer proposer) {
         this.buffers = buffers;
         this.proposer = proposer;
     }
@@ -55,8 +49,6 @@ final class GuestCommits {
             Runnable pass = () -> next.submit(session, BusCall.CODEC.encode(commit), send);
             // The consumer may have read from a follower what this member has yet to apply.
             proposer.confirm(() -> session.deferQuery(() -> check(session, commit, pass, reply)));
-        } else if (adapter.machine().rules().started() < RULES) {
-            next.submit(session, command, send);
         } else {
             reply.accept(BusCall.Cursors.failed("a commit on " + commit.stream()
                     + ", which is a publish key's stream, must carry the checksum of what was read, as StreamConsumer sends it."

@@ -5,7 +5,6 @@ import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.raft.Lag;
 import io.kestrel.replication.raft.Vetting;
@@ -125,18 +124,11 @@ public final class RollSurvey {
                         members -> 2 * members.stream().filter(intact::contains).count() > members.size());
     }
 
-    /** Groups start their rules one by one. A node of an earlier release cannot say, and must not hold up an upgraded group. */
     private void ask(Member member) {
-        survey.ask(member, NodeMessage.GetRules::new, rules -> {
-            if (Rules.CODEC.decode(rules).known() < SINCE_RULES) {
-                onAnswer(member, new Answer(Lineage.NONE, false));
-            } else {
-                survey.ask(
-                        member,
-                        call -> new NodeMessage.GetRoll(call, group, generation),
-                        reply -> onAnswer(member, Answer.CODEC.decode(reply)));
-            }
-        });
+        survey.ask(
+                member,
+                call -> new NodeMessage.GetRoll(call, group, generation),
+                reply -> onAnswer(member, Answer.CODEC.decode(reply)));
     }
 
     private void onAnswer(Member member, Answer answer) {

@@ -3,6 +3,7 @@ package io.kestrel.node.common;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.Release;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Rules;
@@ -20,9 +21,6 @@ import java.util.stream.Stream;
  * once all have said that they know them. One that does not answer may be of any release.
  */
 public final class RulesSurvey {
-    /** A release that lacks these cannot join, so they wait for no member. Under earlier ones a late copy could undo a setting. */
-    private static final int KNOWN_TO_ALL = 4;
-
     private final Platform platform;
     private final ReplicaView replica;
     private final MachineAdapter adapter;
@@ -54,6 +52,22 @@ public final class RulesSurvey {
         kept = true;
     }
 
+    /** Call it before a new leader serves, so that nothing outside the state machines meets rules older than the previous release's. */
+    public void onLeadWon() {
+        Rules rules = adapter.machine().rules();
+        if (rules.started() < Math.min(rules.known(), Rules.BASELINE)) {
+            // The group is new or comes from 0.1.0, so all its members start on this release.
+            proposer.propose(new LogCommand.StartRules(rules.known()), applied -> {});
+        } else if (!kept && rules.started() < knownToAll(rules)) {
+            proposer.propose(new LogCommand.StartRules(knownToAll(rules)), applied -> {});
+        }
+    }
+
+    /** A release that lacks these cannot join, so they wait for nobody. */
+    private static int knownToAll(Rules own) {
+        return Math.min(Release.OLDEST_RULES, own.known());
+    }
+
     public void poll(long nowNs) {
         if (kept || !survey.isDue(nowNs)) {
             return;
@@ -72,7 +86,7 @@ public final class RulesSurvey {
             asked.forEach(member -> ask(member, rules));
         }
         int common = asked.stream()
-                .mapToInt(member -> known.getOrDefault(member, Math.min(KNOWN_TO_ALL, rules.known())))
+                .mapToInt(member -> known.getOrDefault(member, 0))
                 .min()
                 .orElse(0);
         if (common > rules.started() && replica.hasRoom()) {

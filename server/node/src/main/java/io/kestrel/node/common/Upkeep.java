@@ -18,7 +18,6 @@ import io.kestrel.replication.raft.Lag;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outboxes;
-import io.kestrel.stream.Registry;
 import io.kestrel.stream.apply.MachineAdapter;
 import io.kestrel.stream.apply.Proposer;
 import io.kestrel.stream.apply.Rehearsal;
@@ -105,7 +104,7 @@ public final class Upkeep {
         } else if (request instanceof NodeMessage.HoldInput hold) {
             refusal = hold(session, hold, reply);
         } else if (request instanceof NodeMessage.KeepRoll roll) {
-            refusal = keepRoll(session, roll, reply);
+            keepRoll(session, roll, reply);
         } else if (request instanceof NodeMessage.Skip) {
             refusal = "only the bus skips, and only in the cluster's own streams";
         } else {
@@ -117,16 +116,12 @@ public final class Upkeep {
     }
 
     /** Comes before any other proposal of a new leader, so no trader is told anything new under an old number. */
-    public void onLeadWon(KnownRevocations revocations) {
+    public void onLeadWon(KnownRevocations revocations, RulesSurvey rules) {
         preparation.dropWhatIsFrom(revocations::inWholeLog);
         if (generation > 1 && !program.visibleStreams().isEmpty() && adapter.isBlank()) {
             proposer.propose(new LogCommand.StartGeneration(generation, program.visibleStreams()), applied -> {});
         }
-        Rules rules = adapter.machine().rules();
-        if (rules.started() < Math.min(rules.known(), Rules.BASELINE)) {
-            // The group is new or comes from 0.1.0, so all its members start on this release.
-            proposer.propose(new LogCommand.StartRules(rules.known()), applied -> {});
-        }
+        rules.onLeadWon();
         preparation.exchanges().forEach(lost -> proposer.propose(new LogCommand.GoOnAfter(lost), applied -> {}));
         proposer.propose(
                 new LogCommand.StartEra(Eras.of(replica.term()), preparation.published(), preparation.claims()),
@@ -157,23 +152,16 @@ public final class Upkeep {
         return "";
     }
 
-    private String keepRoll(CallerSession session, NodeMessage.KeepRoll roll, Consumer<DirectBuffer> reply) {
-        if (adapter.machine().rules().started() < RollSurvey.SINCE_RULES) {
-            return "no roll can be kept until every member of " + group + " has been upgraded";
-        }
+    private void keepRoll(CallerSession session, NodeMessage.KeepRoll roll, Consumer<DirectBuffer> reply) {
         proposer.propose(
                 new LogCommand.KeepRoll(roll.group(), roll.generation(), roll.lineage()),
                 session.whileLeading(roll.call(), applied -> reply.accept(NOTHING)));
-        return "";
     }
 
     private String replaceRegistry(
             CallerSession session, NodeMessage.ReplaceRegistry request, Consumer<DirectBuffer> reply) {
         if (!replica.isLeading()) {
             return replica.name() + " is not the leader";
-        }
-        if (adapter.machine().rules().started() < Registry.OWNED_SINCE_RULES) {
-            return "consumers cannot be changed until every member of " + group + " has been upgraded";
         }
         if (!(LogCommand.CODEC.decode(request.command()) instanceof LogCommand.ReplaceRegistry replace)
                 || !program.visibleStreams().contains(replace.next().stream())

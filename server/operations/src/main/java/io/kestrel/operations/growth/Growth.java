@@ -21,7 +21,6 @@ import io.kestrel.operations.setup.SmallerShares;
 import io.kestrel.operations.setup.Startup;
 import io.kestrel.platform.Address;
 import io.kestrel.platform.Identity;
-import io.kestrel.platform.Release;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,8 +62,7 @@ public final class Growth {
         new LoggedGroups(cluster).requireRunningAndInFile();
         requireLastFinished(cluster, kind);
         // A group starts new rules only once all its readers know them, so this covers the gateways and ledgers.
-        Upgraded.require(
-                cluster, config.replicatedGroups(), Release.RULES, "a new group starts the newest rules at once");
+        Upgraded.require(cluster, config.replicatedGroups(), "a new group starts the newest rules at once");
         if (kind.equals("oms")) {
             new SmallerShares(cluster).requireRoom();
         }

@@ -30,7 +30,6 @@ public final class NewServices {
     public static NodeConfig add(Cluster cluster, String group, @Nullable String host, int firstPort)
             throws IOException {
         ClusterConfig config = cluster.config();
-        Upgraded.require(cluster, config.replicatedGroups(), "0.4.0 cannot start with a feed or an API in its file");
         NodeConfig model = config.nodes().stream()
                 .filter(node -> node.group().equals(NodeConfig.GATEWAY))
                 .findFirst()

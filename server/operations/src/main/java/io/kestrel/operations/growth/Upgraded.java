@@ -3,6 +3,7 @@ package io.kestrel.operations.growth;
 import io.kestrel.client.KestrelException;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Maintenance;
+import io.kestrel.platform.Release;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Rules;
 import java.io.IOException;
@@ -12,19 +13,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Refuses what is not safe in the middle of an upgrade. */
 public final class Upgraded {
-    private static final int AFTER_040 = 5;
     private static final Duration CALL = Duration.ofSeconds(10);
 
     private Upgraded() {}
 
-    /** For what is unsafe only beside 0.4.0. */
-    public static void require(Cluster cluster, Collection<String> groups, String reason) throws IOException {
-        require(cluster, groups, AFTER_040, reason);
-    }
-
-    static void require(Cluster cluster, Collection<String> groups, int rules, String reason) throws IOException {
+    static void require(Cluster cluster, Collection<String> groups, String reason) throws IOException {
         for (String group : groups) {
-            if (rulesOf(cluster, group) < rules) {
+            if (rulesOf(cluster, group) < Release.RULES) {
                 throw new KestrelException(
                         group + " has not started this release's rules. Upgrade every node first, since " + reason);
             }

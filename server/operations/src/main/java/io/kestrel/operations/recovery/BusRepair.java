@@ -16,8 +16,6 @@ import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
-import io.kestrel.protocol.Rules;
-import io.kestrel.stream.Bookmarks;
 import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.time.Duration;
@@ -175,12 +173,6 @@ public final class BusRepair {
         if (own.last().id() == trimmedId) {
             throw new KestrelException(
                     "Kafka can skip only to a message; run this again once there is one after ID " + trimmedId);
-        }
-        if (Rules.CODEC
-                        .decode(sender.control(NodeMessage.GetRules::new, TIMEOUT))
-                        .started()
-                < Bookmarks.RESERVING_SINCE_RULES) {
-            throw new KestrelException("an earlier release would not find a new topic, so finish the upgrade first");
         }
         String old = kafka.topicOf(stream, TIMEOUT);
         kafka.moveOn(stream, trimmedId, TIMEOUT);

@@ -46,7 +46,6 @@ public final class Bundle {
         OwnKeys own = secrets.ownKeys();
         for (NodeConfig node : nodes) {
             if (!node.needsSecret() && (serial.isPresent() || !own.has(node))) {
-                own.requireKnownTo(cluster);
                 own.replace(node, serial.orElse(1));
             }
         }

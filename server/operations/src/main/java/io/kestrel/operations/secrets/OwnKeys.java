@@ -2,9 +2,7 @@ package io.kestrel.operations.secrets;
 
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
-import io.kestrel.operations.Cluster;
 import io.kestrel.operations.DurableFiles;
-import io.kestrel.operations.growth.Upgraded;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.MalformedException;
@@ -42,16 +40,8 @@ public final class OwnKeys {
         return Files.exists(fileOf(node));
     }
 
-    /** If so, no node is of 0.4.0, which knows no such keys. */
     public boolean areInUse() {
         return config.nodes().stream().anyMatch(this::has);
-    }
-
-    /** Fails if a replica could not yet take such a key, or its revocation. */
-    public void requireKnownTo(Cluster cluster) throws IOException {
-        if (!areInUse()) {
-            Upgraded.require(cluster, config.replicatedGroups(), "0.4.0 knows no keys of gateways and ledgers");
-        }
     }
 
     public Optional<Key> keyOf(NodeConfig node) throws IOException {

@@ -11,8 +11,6 @@ import io.kestrel.operations.Venue;
 import io.kestrel.operations.site.StandbyStatus;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
-import io.kestrel.protocol.FeeRates;
-import io.kestrel.protocol.MarketRules;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -94,28 +92,13 @@ final class Newcomers {
         if (own.rulesVersion() < first.rulesVersion()) {
             group.change(new OmsChange.SetRules(first.rulesVersion()));
         }
-        boolean versioned = GroupSettings.copy(source, group);
-        if (!versioned
-                && (own.ordersPerSecond() != first.ordersPerSecond()
-                        || own.openOrdersLimit() != first.openOrdersLimit())) {
-            group.change(new OmsChange.SetLimits(0, first.ordersPerSecond(), first.openOrdersLimit()), own);
-        }
-        if (!versioned && first.rulesVersion() >= 5) {
-            FeeRates rates = source.fees(0).rates();
-            if (!rates.equals(group.fees(0).rates())) {
-                group.change(new OmsChange.SetFees(0, List.of(rates)), own);
-            }
-            if (own.reportsTransfers() != first.reportsTransfers()) {
-                group.change(new OmsChange.ReportTransfers(first.reportsTransfers()), own);
-            }
-        }
+        GroupSettings.copy(source, group);
         Map<Integer, OmsReply.Listing> listings = new HashMap<>();
         Venue.instrumentsOf(group)
                 .forEach(listing -> listings.put(listing.instrument().id(), listing));
         List<OmsChange> lacking = Venue.instrumentsOf(source).stream()
                 .flatMap(listing ->
                         lacking(listing, listings.get(listing.instrument().id())))
-                .filter(change -> !versioned || change instanceof OmsChange.SetTrading)
                 .limit(CHANGES_PER_READING)
                 .toList();
         lacking.forEach(change -> group.change(change, own));
@@ -123,17 +106,9 @@ final class Newcomers {
     }
 
     private static Stream<OmsChange> lacking(OmsReply.Listing source, OmsReply.@Nullable Listing own) {
-        int id = source.instrument().id();
-        MarketRules rules = source.rules();
-        return Stream.concat(
-                Stream.of(new OmsChange.SetTrading(id, source.ownState(), true))
-                        .filter(set -> set.state().isStricterThan(own == null ? TradingState.OPEN : own.ownState())),
-                Stream.<OmsChange.OfMarket>of(
-                                new OmsChange.SetSizes(id, rules.sizes()),
-                                new OmsChange.SetBand(id, rules.bandBps(), 0),
-                                new OmsChange.SetPhase(id, rules.phase()),
-                                new OmsChange.Delist(id))
-                        .filter(set -> own != null && set.holdsIn(source) && !set.holdsIn(own)));
+        return source.ownState().isStricterThan(own == null ? TradingState.OPEN : own.ownState())
+                ? Stream.of(new OmsChange.SetTrading(source.instrument().id(), source.ownState(), true))
+                : Stream.empty();
     }
 
     /**

@@ -10,17 +10,15 @@ import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.GroupSettings;
 import io.kestrel.operations.LedgerRecord;
-import io.kestrel.operations.Maintenance;
+import io.kestrel.operations.growth.Upgraded;
 import io.kestrel.operations.verify.Drain;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
-import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Reader;
-import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
@@ -31,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /** After an upgrade, gives the books the last prices that older rules did not keep. Bands and stops rest on them. */
@@ -51,11 +48,6 @@ public final class LastPrices {
 
     /** For a cluster that may have only just been started on old data. If it fails, what needs the prices stays refused. */
     public void seedAfterStart() throws IOException {
-        if (cluster.venue().groups().stream()
-                .map(OmsClient::venue)
-                .anyMatch(venue -> venue.rulesVersion() < 5 && venue.lastReportId() > 0)) {
-            Await.until(TIMEOUT, () -> GroupSettings.hasVersions(first));
-        }
         try {
             seed();
         } catch (KestrelException e) {
@@ -71,7 +63,7 @@ public final class LastPrices {
     }
 
     private boolean isDue() {
-        return GroupSettings.hasVersions(first) && settings().wantsLastPrices();
+        return settings().wantsLastPrices();
     }
 
     private boolean refusesBands() {
@@ -110,7 +102,9 @@ public final class LastPrices {
         // From then on, matching keeps the prices itself.
         for (int group = 1; group <= cluster.config().groups("matching"); group++) {
             String name = "matching-" + group;
-            require(Await.until(TIMEOUT, () -> hasRules6(name)), name + " to start version 6 of its rules");
+            require(
+                    Await.until(TIMEOUT, () -> Upgraded.rulesOf(cluster, name) >= 6),
+                    name + " to start version 6 of its rules");
         }
         Drain drain = new Drain(cluster, TIMEOUT).withReceipts();
         require(Await.until(TIMEOUT, drain::poll), drain.waitingFor());
@@ -132,17 +126,6 @@ public final class LastPrices {
         return latest.values().stream()
                 .map(trade -> new OmsChange.LastPrice(trade.instrument, trade.price))
                 .toList();
-    }
-
-    private boolean hasRules6(String group) throws IOException {
-        AtomicInteger started = new AtomicInteger();
-        new Maintenance(cluster, line -> {})
-                .askLeader(
-                        group,
-                        leader -> started.set(Rules.CODEC
-                                .decode(leader.control(NodeMessage.GetRules::new, TIMEOUT))
-                                .started()));
-        return started.get() >= 6;
     }
 
     /**

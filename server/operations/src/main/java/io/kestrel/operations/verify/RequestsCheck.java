@@ -5,7 +5,6 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.RecordedRequests;
-import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Streams;
 import io.kestrel.requests.CopyComparison;
 import io.kestrel.requests.RecordGap;
@@ -22,9 +21,7 @@ record RequestsCheck(Cluster cluster, Consumer<String> findings) {
 
     void check() {
         for (int group = 1; group <= cluster.config().groups("oms"); group++) {
-            if (!Ledgers.posting(cluster.config(), Streams.trades(group)).isEmpty()
-                    && cluster.venue().groups().get(group - 1).venue().rulesVersion()
-                            >= OmsCall.GetRequestRecord.RULES) {
+            if (!Ledgers.posting(cluster.config(), Streams.trades(group)).isEmpty()) {
                 check(new RecordedRequests(cluster, group), Streams.requests(group));
             }
         }
