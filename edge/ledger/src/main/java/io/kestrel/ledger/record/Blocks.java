@@ -1,8 +1,10 @@
 package io.kestrel.ledger.record;
 
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Checksum;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Reader;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -22,6 +24,13 @@ public final class Blocks {
         }
         int count = (int) (lastId - after.id());
         return Block.of(after, count, new UnsafeBuffer(messages, start, offsetAfter(messages, start, count) - start));
+    }
+
+    /** Of a changes stream. */
+    public static Change firstChange(Block block) {
+        Reader message = new Reader();
+        new Reader().wrap(block.messages()).nextMessage(message);
+        return Change.CODEC.read(message);
     }
 
     private static int offsetAfter(DirectBuffer messages, int start, long count) {
