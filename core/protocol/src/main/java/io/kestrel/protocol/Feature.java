@@ -18,6 +18,7 @@ public enum Feature {
     CALLING_THE_ROLL(6, "calling the other groups"),
     COMPLETING_CLAIMS(6, "completing a claim"),
     COPYING_CLAIMS(6, "copying a claim"),
+    DEADLINES_BY_TICK(7, "judging deadlines by the tick"),
     ;
 
     private final int since;

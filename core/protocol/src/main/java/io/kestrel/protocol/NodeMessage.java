@@ -70,7 +70,10 @@ public sealed interface NodeMessage {
      * Answered with {@link Tail} once committed. An empty block only asks for the tail, and skips the log.
      *
      * @param leastTimeMs for orders: the time that their deadlines go by had come this far at the sending. Otherwise zero
-     * @param steadyMs with such a time: the sender's monotonic clock at that moment
+     * @param steadyMs with such a time: the sender's monotonic clock at that moment, for a receiver of 0.6.0
+     * @param isTick whether that time is order management's tick, and no date
+     * @param tokenMs with such a time: the receiver's own monotonic clock had come this far at the sending, going by its {@link Tail}s.
+     *     So the receiver knows the longest that the block can have waited. Zero if they did not say
      */
     @Tag(37)
     record Append(
@@ -79,16 +82,32 @@ public sealed interface NodeMessage {
             Epoch epoch,
             Block block,
             @Since(6) long leastTimeMs,
-            @Since(6) long steadyMs) implements NodeMessage {
+            @Since(6) long steadyMs,
+            @Since(7) boolean isTick,
+            @Since(7) long tokenMs)
+            implements NodeMessage {
         public Append(String stream, long attempt, Epoch epoch, Block block) {
-            this(stream, attempt, epoch, block, 0, 0);
+            this(stream, attempt, epoch, block, 0, 0, false, 0);
         }
     }
 
-    /** What the receiver holds, and how much of it every consumer has durably committed. */
+    /**
+     * What the receiver holds, and how much of it every consumer has durably committed.
+     *
+     * @param steadyMs the receiver's monotonic clock, or zero
+     */
     @Tag(38)
-    record Tail(String stream, long attempt, Position tail, long consumedId, Pressure pressure)
-            implements NodeMessage {}
+    record Tail(
+            String stream,
+            long attempt,
+            Position tail,
+            long consumedId,
+            Pressure pressure,
+            @Since(7) long steadyMs) implements NodeMessage {
+        public Tail(String stream, long attempt, Position tail, long consumedId, Pressure pressure) {
+            this(stream, attempt, tail, consumedId, pressure, 0);
+        }
+    }
 
     /** In the answer to a node's fence, {@code proof} is the latest roll of its group that the receiver knows. */
     @Tag(39)
@@ -417,7 +436,7 @@ public sealed interface NodeMessage {
         NOT_LEADER,
         STALE_TERM,
         OTHER_CLUSTER,
-        /** The block does not start at the tail, or its epoch was never fenced. */
+        /** The block does not start at the tail, its epoch was never fenced, or its token is ahead of the receiver's clock. */
         OUT_OF_ORDER,
         /** The receiver does not take this stream, or not yet. */
         NOT_WANTED,

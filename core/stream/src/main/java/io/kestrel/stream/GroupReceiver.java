@@ -7,6 +7,7 @@ import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.RemoteClock;
 import io.kestrel.protocol.routing.GroupLink;
 import java.util.List;
 import java.util.Locale;
@@ -18,10 +19,12 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
     private final GroupLink link;
     private final String stream;
     private final long timeoutNs;
+    private final RemoteClock receiversClock = new RemoteClock();
     private @Nullable Session session;
     private Epoch epoch = new Epoch("", 0, 0);
     private Lineage shown = Lineage.NONE;
     private long attempt;
+    private long fencedNs;
     private boolean fenced;
 
     public GroupReceiver(Platform platform, List<Member> members, Key key, String stream, long timeoutNs) {
@@ -36,15 +39,25 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
         epoch = newEpoch;
         session = newSession;
         fenced = false;
+        fencedNs = platform.nanoTime();
+        receiversClock.forget();
         shown = newSession.lineage().brief();
         link.send(new NodeMessage.Fence(stream, ++attempt, epoch, shown));
     }
 
     @Override
     public void append(Block block) {
-        long timeMs = session == null ? 0 : session.timeMsFor(block);
-        long steadyMs = timeMs > 0 ? Math.floorDiv(platform.nanoTime(), 1_000_000) : 0;
-        link.send(new NodeMessage.Append(stream, attempt, epoch, block, timeMs, steadyMs));
+        SendersTime time = session == null ? SendersTime.NONE : session.time();
+        // Read first, so that a pause before the sender's time is read cannot hide a wait.
+        long nowNs = platform.nanoTime();
+        long timeMs = time.timeMs();
+        if (timeMs == 0) {
+            link.send(new NodeMessage.Append(stream, attempt, epoch, block));
+            return;
+        }
+        long tokenMs = receiversClock.isKnown() ? RemoteClock.nonZero(receiversClock.leastMs(nowNs)) : 0;
+        link.send(new NodeMessage.Append(
+                stream, attempt, epoch, block, timeMs, RemoteClock.millisOf(nowNs), time.isTick(), tokenMs));
     }
 
     @Override
@@ -88,6 +101,9 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
     public void onMessage(NodeMessage message) {
         if (session != null && message instanceof NodeMessage.Tail tail && tail.attempt() == attempt) {
             fenced = true;
+            if (tail.steadyMs() != 0) {
+                receiversClock.onReading(tail.steadyMs(), fencedNs, platform.nanoTime());
+            }
             session.onTail(tail.tail(), tail.consumedId(), tail.pressure());
         } else if (session != null && message instanceof NodeMessage.Refused refused && refused.attempt() == attempt) {
             session.onProof(refused.proof());

@@ -33,16 +33,18 @@ public sealed interface LogCommand {
     /**
      * A publisher's block. It counts only if its epoch is the fence's and it starts at the tail.
      *
-     * @param leastTimeMs see {@link Machine#beforeBlock}
+     * @param sendersTimeMs see {@link Machine#beforeBlock}
+     * @param isTick likewise
      */
     @Tag(2)
     record Append(
             String stream,
             Epoch epoch,
             Block block,
-            @Since(6) long leastTimeMs) implements LogCommand {
+            @Since(6) long sendersTimeMs,
+            @Since(7) boolean isTick) implements LogCommand {
         public Append(String stream, Epoch epoch, Block block) {
-            this(stream, epoch, block, 0);
+            this(stream, epoch, block, 0, false);
         }
     }
 

@@ -40,8 +40,13 @@ public interface Machine {
      */
     boolean onBlock(String stream, Block block, long timeMs);
 
-    /** By its sender's clock, the next block's deadlines before this time had passed when it was sent. Zero if it did not say. */
-    default void beforeBlock(long leastTimeMs) {}
+    /**
+     * The next block's deadlines before this time had passed when it was logged: the sender's time, and the longest that the block can have
+     * waited since. Zero if the sender did not say.
+     *
+     * @param isTick whether it is order management's tick, which alone then judges them
+     */
+    default void beforeBlock(long sendersTimeMs, boolean isTick) {}
 
     /**
      * Whether the last input is unfinished, because it was too much work for one turn of the loop. Until it is finished

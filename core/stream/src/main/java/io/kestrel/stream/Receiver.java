@@ -70,9 +70,8 @@ public interface Receiver {
         /** The session is over, and the fate of its unanswered appends is unknown. */
         void onFailure(String cause);
 
-        /** See {@link SendersTime}. */
-        default long timeMsFor(Block block) {
-            return 0;
+        default SendersTime time() {
+            return SendersTime.NONE;
         }
 
         /** That of the sending group's committed roll. */

@@ -1,16 +1,14 @@
 package io.kestrel.stream;
 
-/** The receiver's time as the sender of a stream with deadlines reckons it. Zero stands for none. */
+/** The time that a stream's deadlines go by. It goes with each block: see {@link Machine#beforeBlock}. */
 public interface SendersTime {
-    SendersTime NONE = new SendersTime() {};
+    SendersTime NONE = () -> 0;
 
-    /** Goes with each block of messages: see {@link Machine#beforeBlock}. None is sent while it is negative. */
-    default long leastMs() {
-        return 0;
-    }
+    /** Zero for a stream with no deadlines. */
+    long timeMs();
 
-    /** Goes with each empty block, so that the receiver can correct it before a message depends on it. */
-    default long presumedMs() {
-        return 0;
+    /** Whether it is order management's tick. Otherwise it is what the sender takes the receiver's date to be. */
+    default boolean isTick() {
+        return false;
     }
 }

@@ -15,6 +15,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Rights;
@@ -100,6 +101,7 @@ public final class MatchingMachine implements Machine {
     private boolean hasRunASlice;
 
     private long sendersTimeMs;
+    private boolean sendersTimeIsTick;
     private long pullSequence;
 
     /** Of orders that are expiring without a block, or zero. */
@@ -136,8 +138,9 @@ public final class MatchingMachine implements Machine {
     }
 
     @Override
-    public void beforeBlock(long leastTimeMs) {
-        sendersTimeMs = ruleBook.hasRules6() ? leastTimeMs : 0;
+    public void beforeBlock(long timeMs, boolean isTick) {
+        sendersTimeMs = ruleBook.hasRules6() ? timeMs : 0;
+        sendersTimeIsTick = isTick && ruleBook.has(Feature.DEADLINES_BY_TICK);
     }
 
     @Override
@@ -156,7 +159,7 @@ public final class MatchingMachine implements Machine {
                 noteDispensableReceipt(omsGroup);
             }
             decoder.wrap(block.messages(), first, ruleBook.hasRules5());
-            matcher.arrivals.setSendersTime(sendersTimeMs);
+            matcher.arrivals.judgeDeadlinesAt(sendersTimeIsTick ? sendersTimeMs : Math.max(timeMs, sendersTimeMs));
             matcher.upkeep.expire(timeMs, first - 1);
             resume();
         }

@@ -293,9 +293,9 @@ enum PlantedBug {
             "+ Submission.LEASE_MS",
             () -> new StalledCommitsTest().stallsThatKeepReturningDoNotKeepADeadGatewaysLease()),
     WAIT_IN_TRANSIT_OVERSTATED(
-            "node/port/Transit",
-            "formerLagMs) - 2)",
-            "formerLagMs) + 15)",
+            "node/common/LeaderDesk",
+            "Math.max(0, longestWaitMs)",
+            "Math.max(0, longestWaitMs) + 15",
             () -> new SlowTurnTest().tradeThroughAStallOf(SlowTurnTest.DEADLINE_MS - 10)),
     CORRECTION_FORGOTTEN_IN_A_PAUSE(
             "replication/raft/GroupClock",

@@ -253,7 +253,7 @@ public final class Publisher {
                         + buffer.trimmedId());
                 return false;
             }
-            if ((!checked && !check(cursor.position())) || time.leastMs() < 0) {
+            if (!checked && !check(cursor.position())) {
                 return false;
             }
             Block block = unconfirmedBytes < WINDOW_BYTES ? next(cursor) : null;
@@ -367,8 +367,8 @@ public final class Publisher {
         }
 
         @Override
-        public long timeMsFor(Block block) {
-            return block.count() == 0 ? time.presumedMs() : time.leastMs();
+        public SendersTime time() {
+            return time;
         }
 
         @Override

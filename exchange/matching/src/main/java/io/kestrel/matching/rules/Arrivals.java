@@ -51,7 +51,7 @@ public final class Arrivals {
     private final Item stop = new Item();
 
     private boolean anyRestricted;
-    private long sendersTimeMs;
+    private long deadlinesTimeMs;
 
     /** Of the last fill of the order that is sweeping. The band moves only when it has finished. */
     private long sweptPrice;
@@ -95,9 +95,9 @@ public final class Arrivals {
         anyRestricted = states.restrictsAny() || markets.mayRestrictAny();
     }
 
-    /** This group's own time may have gone back since a block's deadlines were set, so its sender's counts too. */
-    public void setSendersTime(long timeMs) {
-        sendersTimeMs = timeMs;
+    /** For the next block. */
+    public void judgeDeadlinesAt(long timeMs) {
+        deadlinesTimeMs = timeMs;
     }
 
     boolean enter(Item item) {
@@ -109,7 +109,7 @@ public final class Arrivals {
         if ((item.options & Request.CAPPED) != 0 && ruleBook.hasRules6()) {
             executions.cap(item);
         }
-        if (item.isLateAt(Math.max(executions.timeMs(), sendersTimeMs))) {
+        if (item.isLateAt(deadlinesTimeMs)) {
             return turnAway(item, CancelReason.DEADLINE);
         }
         return (anyRestricted || item.hasTerms()) ? screen(item) : trade(item, item.price, false);

@@ -12,6 +12,7 @@ import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Pressure;
+import io.kestrel.protocol.RemoteClock;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.machine.Receipt;
@@ -117,14 +118,15 @@ public final class LeaderDesk {
         if (!block.isIntact()) {
             throw new MalformedException("the block after ID " + block.after().id() + " is damaged");
         }
-        // The sender's time has run on while the block waited, whatever this group's has done.
-        long sendersMs = append.leastTimeMs() <= 0
-                ? append.leastTimeMs()
-                : append.leastTimeMs() + session.transit.waitedMs(append.steadyMs(), platform.nanoTime());
         if (!screen(session, stream, attempt, append.epoch())) {
             return;
         }
-        if (block.count() == 0) {
+        long longestWaitMs = append.tokenMs() == 0 ? 0 : RemoteClock.millisOf(platform.nanoTime()) - append.tokenMs();
+        long sendersMs = append.leastTimeMs() + Math.max(0, longestWaitMs);
+        if (longestWaitMs < -RemoteClock.TOLERANCE_MS) {
+            // This host's clock has stood still. The sender reads it afresh with its next fence.
+            answer(session, stream, attempt, NodeMessage.Refusal.OUT_OF_ORDER);
+        } else if (block.count() == 0) {
             answer(session, stream, attempt, adapter.inlet(stream).check(append.epoch()));
         } else {
             int bytes = block.messages().capacity();
@@ -134,10 +136,11 @@ public final class LeaderDesk {
             // Receipts are timed by the last sequence that they confirm.
             long timedId =
                     receipts ? Receipt.lastSequenceIn(block) : block.last().id();
-            if (append.leastTimeMs() > 0 && session.scope() == Scope.NODE) {
+            if (append.leastTimeMs() > 0 && !append.isTick() && session.scope() == Scope.NODE) {
                 proposer.remindOfTime(append.leastTimeMs());
             }
-            propose(session, new LogCommand.Append(stream, append.epoch(), block, sendersMs), bytes, applied -> {
+            var entry = new LogCommand.Append(stream, append.epoch(), block, sendersMs, append.isTick());
+            propose(session, entry, bytes, applied -> {
                 relay.ifPresent(early -> early.onApplied(adapter.inlet(stream), applied.refusal() != null));
                 if (applied.refusal() == null && session.scope() == Scope.NODE) {
                     confirmations.onAppended(session, tailOf(stream, attempt));
@@ -305,7 +308,12 @@ public final class LeaderDesk {
     private NodeMessage.Tail tailOf(String stream, long attempt) {
         Position tail = adapter.inlet(stream).tail();
         return new NodeMessage.Tail(
-                stream, attempt, tail, adapter.machine().consumedId(stream, tail.id()), pressureOn(stream));
+                stream,
+                attempt,
+                tail,
+                adapter.machine().consumedId(stream, tail.id()),
+                pressureOn(stream),
+                RemoteClock.nonZero(RemoteClock.millisOf(platform.nanoTime())));
     }
 
     private Pressure pressureOn(String stream) {

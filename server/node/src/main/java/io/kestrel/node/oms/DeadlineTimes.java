@@ -87,17 +87,8 @@ final class DeadlineTimes {
     }
 
     SendersTime of(int matchingGroup) {
-        return new SendersTime() {
-            @Override
-            public long leastMs() {
-                return timeMs(matchingGroup);
-            }
-
-            @Override
-            public long presumedMs() {
-                return hasRules6 ? Math.max(1, node.proposer().timeMs() + lines[matchingGroup].aheadMs) : 0;
-            }
-        };
+        return () ->
+                Math.max(1, Math.max(timeMs(matchingGroup), node.proposer().timeMs() + lines[matchingGroup].aheadMs));
     }
 
     /** Negative until this leader knows. */

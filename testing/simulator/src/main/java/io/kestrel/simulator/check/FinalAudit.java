@@ -48,7 +48,7 @@ public final class FinalAudit {
     private record Part(int instrument, int awaitedGroup) {}
 
     /** What has one sequence in a matching group, with the time of its entry. A pull has no message. */
-    private record Input(int omsGroup, @Nullable Forwarded message, long timeMs, StreamRecord.Sendings sendings) {}
+    private record Input(int omsGroup, @Nullable Forwarded message, long timeMs, SendersTimes.Sendings sendings) {}
 
     /** A message of an orders stream: a request or a directive. */
     private record Forwarded(
@@ -157,13 +157,9 @@ public final class FinalAudit {
             } else if (next.message.request != null) {
                 Request request = accept(next.message.request, next.message.marked, group, sequence);
                 requests.add(request);
-                request.deadlineMs = next.message.request.deadlineMs;
-                // A block may be sent several times, and no stream shows which sending was logged.
-                long sentMs =
-                        cancelledAsLate.contains(sequence) ? next.sendings.latestMs() : next.sendings.earliestMs();
-                if (request.deadlineMs != 0 && request.deadlineMs < sentMs) {
-                    request.deadlineMs = 1;
-                }
+                checkDeadline(request, next.message.request.deadlineMs, next.sendings);
+                request.deadlineMs =
+                        asJudged(next.message.request.deadlineMs, next.sendings, cancelledAsLate.contains(sequence));
                 matcher.completeAmend(request);
                 matcher.setTime(next.timeMs);
                 caused = matcher.apply(sequence, request, next.message.marked);
@@ -183,6 +179,32 @@ public final class FinalAudit {
             }
         }
         return results;
+    }
+
+    /** In true time, a request has no longer to live than its trader gave it. Under a tick that holds whatever the wall clocks do. */
+    private void checkDeadline(Request request, long forwardedMs, SendersTimes.Sendings sendings) {
+        if (forwardedMs == 0) {
+            return;
+        }
+        long givenMs = accounts.get(request.account - 1).latestDeadlineMs(request.number);
+        long trueMs = forwardedMs - (sendings.byTick ? sendings.aheadMs : 0);
+        boolean comparable = sendings.byTick ? !wiretap.hasAnyBeenSlow() : wiretap.allHaveKeptTrueTime();
+        if (givenMs == 0 || (comparable && trueMs > givenMs)) {
+            throw new Violation(
+                    Rule.ACCEPTED_ORDERS_SURVIVE,
+                    new RequestId(request.account, request.number) + " has a deadline of " + trueMs
+                            + ", but its trader's was " + givenMs);
+        }
+    }
+
+    /** A deadline for the reference matcher, which knows only the date. Matching has the benefit of any doubt about the sender's time. */
+    private long asJudged(long deadlineMs, SendersTimes.Sendings sendings, boolean wasCancelled) {
+        long leastMs =
+                sendings.byTick && !wiretap.hasAnyBeenSlow() ? sendings.leastAtArrivalMs() : sendings.firstSentMs;
+        if (deadlineMs != 0 && deadlineMs < (wasCancelled ? sendings.latestMs : leastMs)) {
+            return 1;
+        }
+        return sendings.byTick ? 0 : deadlineMs;
     }
 
     /** No stream shows the times that a leader logs between blocks, so each is taken from the first result that it caused. */
@@ -243,12 +265,6 @@ public final class FinalAudit {
         if (request.entersOrder() && !accounts.get(request.account - 1).mayHavePaid(forwarded)) {
             throw new Violation(Rule.FUNDS, id + " has fee rates that were not its account's");
         }
-        long givenMs = accounts.get(request.account - 1).latestDeadlineMs(request.number);
-        if (forwarded.deadlineMs > givenMs && (givenMs == 0 || wiretap.allHaveKeptTrueTime())) {
-            throw new Violation(
-                    Rule.ACCEPTED_ORDERS_SURVIVE,
-                    id + " has a deadline of " + forwarded.deadlineMs + ", but its trader's was " + givenMs);
-        }
         Map<Part, Answer> parts = accepted.computeIfAbsent(id, unused -> new HashMap<>());
         boolean waitsTwice = parts.entrySet().stream()
                 .anyMatch(old ->
@@ -274,7 +290,7 @@ public final class FinalAudit {
         for (Told told : receipts) {
             Receipt receipt = told.receipt;
             if (told.notice != null) {
-                input.add(new Input(receipt.omsGroup(), null, receipt.timeMs(), new StreamRecord.Sendings(0, 0)));
+                input.add(new Input(receipt.omsGroup(), null, receipt.timeMs(), new SendersTimes.Sendings()));
             }
             Queue<Forwarded> sent = orders.get(receipt.omsGroup() - 1);
             if (receipt.firstSequence() != input.size() + 1 || receipt.count() > sent.size()) {
@@ -282,7 +298,7 @@ public final class FinalAudit {
             }
             for (int i = 0; i < receipt.count(); i++) {
                 StreamRecord stream = wiretap.stream(Streams.orders(receipt.omsGroup(), group));
-                StreamRecord.Sendings sendings = stream.sendingsOf(stream.lastId() - sent.size() + 1);
+                SendersTimes.Sendings sendings = stream.sendersTimes.of(stream.lastId() - sent.size() + 1);
                 input.add(new Input(receipt.omsGroup(), sent.remove(), receipt.timeMs(), sendings));
             }
         }

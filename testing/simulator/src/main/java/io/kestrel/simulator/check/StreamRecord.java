@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -21,8 +20,7 @@ public final class StreamRecord {
     private final Long2ObjectHashMap<Position> positions = new Long2ObjectHashMap<>();
     private long lastId;
     private long highestId;
-    private final Long2LongHashMap earliestSendingsMs = new Long2LongHashMap(0);
-    private final Long2LongHashMap latestSendingsMs = new Long2LongHashMap(0);
+    final SendersTimes sendersTimes = new SendersTimes();
 
     StreamRecord(String name) {
         this.name = name;
@@ -57,20 +55,6 @@ public final class StreamRecord {
                 .filter(messages::containsKey)
                 .mapToObj(id -> decoder.apply(new Reader().wrap(messages.get(id))))
                 .toList();
-    }
-
-    /** The times that the sendings of a message have given for its deadline, or zeros. */
-    record Sendings(long earliestMs, long latestMs) {}
-
-    Sendings sendingsOf(long id) {
-        return new Sendings(earliestSendingsMs.get(id), latestSendingsMs.get(id));
-    }
-
-    void seeSendersTime(Block block, long timeMs) {
-        for (long id = block.after().id() + 1; timeMs > 0 && id <= block.last().id(); id++) {
-            earliestSendingsMs.put(id, Math.min(timeMs, earliestSendingsMs.getOrDefault(id, timeMs)));
-            latestSendingsMs.put(id, Math.max(timeMs, latestSendingsMs.get(id)));
-        }
     }
 
     /** Checks a position that some process claims, such as its tail, against all other claims for that ID. */

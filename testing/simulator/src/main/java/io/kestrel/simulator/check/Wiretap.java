@@ -11,12 +11,10 @@ import io.kestrel.simulator.check.Violation.Rule;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import org.agrona.DirectBuffer;
 
 /** Reads what replicas and their clients say to each other, and checks every block, tail and claim of leadership. */
@@ -32,27 +30,20 @@ public final class Wiretap {
 
     private record Reading(String stream, long afterId, long lastId) {}
 
-    /** A block that its receiver is busy with, and the moment from which it has waited. */
-    private record InHand(NodeMessage.Append append, long sinceNs) {}
-
-    private final World world;
     private final Map<SimHost, String> groups;
     private final Map<String, StreamRecord> streams = new HashMap<>();
     private final Map<String, FenceRecord> fences = new HashMap<>();
     private final Map<OnLink, Long> termOfAttempt = new HashMap<>();
     private final Map<OnLink, Reading> readings = new HashMap<>();
     private final Map<String, SimHost> leaders = new HashMap<>();
-    private final Map<SimLink, Queue<Long>> readingsSentNs = new HashMap<>();
 
-    /** What a slow turn sends arrives before that turn ends, which no real network does. Later blocks seem slower by as much. */
-    private final Map<SimLink, Long> earliestArrivalsNs = new HashMap<>();
+    /** The block that each link's receiver is busy with. */
+    private final Map<SimLink, NodeMessage.Append> inHand = new HashMap<>();
 
-    private final Map<SimLink, InHand> inHand = new HashMap<>();
     private final List<Listener> listeners = new ArrayList<>();
 
     /** Taps the links that have a replica at either end. {@code groups} gives each replica's group. */
     public Wiretap(World world, Map<SimHost, String> groups) {
-        this.world = world;
         this.groups = groups;
         world.trace().onSend(this::onFrame);
         world.trace().onReceive(this::onArrival);
@@ -92,46 +83,24 @@ public final class Wiretap {
         return groups.keySet().stream().allMatch(SimHost::hasKeptTrueTime);
     }
 
+    boolean hasAnyBeenSlow() {
+        return groups.keySet().stream().anyMatch(SimHost::hasBeenSlow);
+    }
+
     private void onArrival(SimLink link, DirectBuffer frame) {
-        if (groups.containsKey(link.local()) && Codec.isOfKind(frame, NodeMessage.Watch.class)) {
-            waitingSinceNs(link);
-        } else if (groups.containsKey(link.local())
+        if (groups.containsKey(link.local())
                 && Codec.isOfKind(frame, NodeMessage.Append.class)
-                && NodeMessage.CODEC.decode(frame) instanceof NodeMessage.Append append) {
-            if (append.leastTimeMs() > 0) {
-                inHand.put(link, new InHand(append, waitingSinceNs(link)));
-            }
+                && NodeMessage.CODEC.decode(frame) instanceof NodeMessage.Append append
+                && append.leastTimeMs() > 0) {
+            inHand.put(link, append);
         }
     }
 
-    /** The sender's time runs on while a block is on its way, and while a slow receiver deals with it. */
     private void onHandled(SimLink link) {
-        InHand block = inHand.remove(link);
-        if (block != null) {
-            NodeMessage.Append append = block.append();
-            long timeMs = append.leastTimeMs() + (link.local().seenNs() - block.sinceNs()) / World.MILLIS;
-            stream(append.stream()).seeSendersTime(append.block(), credibleTimeMs(link.remote(), timeMs));
+        NodeMessage.Append append = inHand.remove(link);
+        if (append != null) {
+            stream(append.stream()).sendersTimes.onHandled(append, link.local());
         }
-    }
-
-    /** Call it once for each arrival with a reading of the sender's steady clock. */
-    private long waitingSinceNs(SimLink link) {
-        long sentNs = requireNonNull(readingsSentNs.get(link.peer())).remove();
-        return sentNs + earliestArrivalsNs.merge(link, Math.min(0, link.local().seenNs() - sentNs), Math::min);
-    }
-
-    private void onReadingSent(SimLink link) {
-        readingsSentNs
-                .computeIfAbsent(link, first -> new ArrayDeque<>())
-                .add(link.local().seenNs());
-    }
-
-    /** While all clocks are right, a sender can think another group's time ahead by no more than the run has lasted. */
-    private long credibleTimeMs(SimHost sender, long claimedMs) {
-        long latestMs = sender.epochMillis() + world.nowNs() / World.MILLIS;
-        return claimedMs > latestMs && groups.keySet().stream().noneMatch(SimHost::clockHasJumped)
-                ? latestMs
-                : claimedMs;
     }
 
     private void check(SimLink link, NodeMessage message) {
@@ -142,12 +111,9 @@ public final class Wiretap {
                     fence.epoch().term());
         } else if (message instanceof NodeMessage.Append append) {
             stream(append.stream()).see(sender, append.block());
-            stream(append.stream()).seeSendersTime(append.block(), credibleTimeMs(link.local(), append.leastTimeMs()));
             if (append.leastTimeMs() > 0) {
-                onReadingSent(link);
+                stream(append.stream()).sendersTimes.onSent(append, link.local());
             }
-        } else if (message instanceof NodeMessage.Watch) {
-            onReadingSent(link);
         } else if (message instanceof NodeMessage.Tail tail) {
             stream(tail.stream()).see(sender, tail.tail());
             Long term = termOfAttempt.get(new OnLink(link, tail.stream(), tail.attempt()));

@@ -77,6 +77,11 @@ public final class SimHost {
         return process == null ? world.nowNs() : Math.max(world.nowNs(), process.slowUntilNs());
     }
 
+    /** Its monotonic clock at that time. */
+    public long seenNanoTime() {
+        return clockOriginNs + seenNs();
+    }
+
     /** How long the process has been running without a freeze, and at full speed. A slow turn can outlast its cause. */
     public long awakeForNs() {
         long sinceNs = process == null ? awakeSinceNs : Math.max(awakeSinceNs, process.slowUntilNs());
@@ -190,13 +195,13 @@ public final class SimHost {
         clockHasJumped = true;
     }
 
-    /** Within a turn, the steady clock of a slow processor runs ahead of all others. */
     public boolean hasKeptTrueTime() {
         return !clockHasJumped && !hasBeenSlow;
     }
 
-    public boolean clockHasJumped() {
-        return clockHasJumped;
+    /** Within a turn, the steady clock of a slow processor runs ahead of all others. */
+    public boolean hasBeenSlow() {
+        return hasBeenSlow;
     }
 
     @Override
