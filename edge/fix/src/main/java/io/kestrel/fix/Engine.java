@@ -58,6 +58,8 @@ import quickfix.field.Text;
  * come in turn and the replies pass the library by.
  */
 final class Engine {
+    static final String WRONG_VERSION = "BeginString must be " + FixVersions.BEGINSTRING_FIX44;
+
     /** The library queues, without a limit, messages that come before their turn. */
     private static final int QUEUED_SEQUENCES = 16;
 
@@ -207,7 +209,9 @@ final class Engine {
             Message message = MessageUtils.parse(session, text);
             holdIfLogout(message);
             noteWait(message.getHeader(), text.length());
-            if (isWorthQueueing(message)) {
+            if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.LOGON)) {
+                takeLogon(text, message);
+            } else if (isWorthQueueing(message)) {
                 noteIfEarly(message);
                 allowForWait(message.getHeader());
                 timed().next(message);
@@ -222,6 +226,33 @@ final class Engine {
             throw new MalformedException(
                     "the FIX engine cannot take a message: " + e.getClass().getSimpleName());
         }
+    }
+
+    /** A later one than the first can reset the sequence numbers of a running session. The library is left nothing to refuse after that. */
+    private void takeLogon(String text, Message message) throws Exception {
+        try {
+            Logon.check(text, waitingSinceMs, receivedMs);
+        } catch (MalformedException e) {
+            logOut(String.valueOf(e.getMessage()));
+            return;
+        }
+        if (!field(text, SenderCompID.FIELD).equals(traderId)
+                || !field(text, TargetCompID.FIELD).equals(venueId)) {
+            logOut("SenderCompID and TargetCompID cannot change within a connection");
+            return;
+        }
+        farSequence = 0;
+        message.getHeader().setString(SendingTime.FIELD, Timestamps.text(receivedMs));
+        timed().next(message);
+        settle();
+    }
+
+    /** Says why, and waits for no answer. */
+    private void logOut(String cause) throws IOException {
+        Reply logout = new Reply(MsgType.LOGOUT);
+        logout.setString(Text.FIELD, cause);
+        responder.send(numbered(logout));
+        timed().disconnect(cause, false);
     }
 
     private boolean takeIfUsual(String text, Orders taker) throws IOException {
@@ -273,16 +304,21 @@ final class Engine {
             tellTimes();
         }
         try {
-            int sequence = store.getNextSenderMsgSeqNum();
-            String text = reply.encode(sequence, sender, target, clock.wallMs());
-            store.set(sequence, text);
-            store.incrNextSenderMsgSeqNum();
+            String text = numbered(reply);
             if (calm || (session.hasResponder() && session.isLoggedOn())) {
                 responder.send(text);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private String numbered(Reply reply) throws IOException {
+        int sequence = store.getNextSenderMsgSeqNum();
+        String text = reply.encode(sequence, sender, target, clock.wallMs());
+        store.set(sequence, text);
+        store.incrNextSenderMsgSeqNum();
+        return text;
     }
 
     /** Sends a stored message again under a new sequence number. */

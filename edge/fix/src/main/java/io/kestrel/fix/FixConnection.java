@@ -25,35 +25,19 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quickfix.ConfigError;
 import quickfix.Message;
 import quickfix.field.Currency;
-import quickfix.field.HeartBtInt;
 import quickfix.field.MsgType;
-import quickfix.field.Password;
-import quickfix.field.ResetSeqNumFlag;
-import quickfix.field.SenderCompID;
 import quickfix.field.Symbol;
-import quickfix.field.TargetCompID;
 import quickfix.field.Text;
 
 /** One FIX connection: logs on to its account, loads the session that is kept there, and carries it on. */
 final class FixConnection extends TextConnection<String> implements SessionNotes.Keeper {
-    /** A logon's user-defined field that asks for cancel-on-disconnect with {@code Y}. */
-    static final int CANCEL_ON_DISCONNECT = 8013;
-
-    /** Another, with the milliseconds that an order may take to reach its book, or 0 for any time. */
-    static final int DEADLINE_MS = 8014;
-
-    /** With a watch key: the number of the last report that the drop copy has had. */
-    static final int LAST_REPORT = 8015;
-
-    /** {@code Y} asks for the changes of the venue's and the instruments' states. */
-    static final int MARKETS = 8016;
-
     private static final long TICK_NS = 200_000_000;
     /** The engine counts in 32 bits, so from here the trader has to log on with a reset. */
     private static final int LAST_SEQUENCE = 2_000_000_000;
@@ -67,7 +51,10 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     private final Runnable onSaved = this::serveSoon;
     private final MarketNotices notices = new MarketNotices(this::ask, this::sendNotice);
     private final long token;
-    private String logon = "";
+    /** The first message, if it says whom to tell of a refusal. */
+    private String first = "";
+
+    private @Nullable Logon logon;
     private long logonArrivedNs;
     private long logonReadNs;
     private int generation;
@@ -96,45 +83,25 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
 
     @Override
     protected void onFirst(String message) {
-        for (int field : new int[] {SenderCompID.FIELD, TargetCompID.FIELD}) {
-            if (!Engine.field(message, field).matches("[ -~]{1," + OrderEntry.MAX_ID_CHARS + "}")) {
-                throw new MalformedException("SenderCompID and TargetCompID need 1 to 64 printable characters");
-            }
-        }
-        logon = message;
+        first = Logon.hasCompIds(message) ? message : "";
         logonArrivedNs = arrivedNs();
         logonReadNs = server.loop().nanoTime();
-        if (!Engine.field(message, MsgType.FIELD).equals(MsgType.LOGON)) {
-            throw new MalformedException("the first message must be a Logon");
-        }
-        String heartbeatS = Engine.field(message, HeartBtInt.FIELD);
-        if (!heartbeatS.matches("0*[1-9][0-9]{0,2}")) {
-            throw new MalformedException("HeartBtInt must be from 1 to 300");
-        }
-        if (!Engine.field(message, DEADLINE_MS).matches("[0-9]{0,9}")) {
-            throw new MalformedException("field " + DEADLINE_MS + " must be from 0 to 999999999 ms");
-        }
-        String lastReport = Engine.field(message, LAST_REPORT);
-        if (!lastReport.matches("[0-9]{0,18}")) {
-            throw new MalformedException("field " + LAST_REPORT + " must be a report's number");
-        }
+        SessionClock clock = SessionClock.ofSystem();
+        Logon checked = Logon.check(message, clock.steadyMsAt(logonArrivedNs), clock.steadyMs());
+        logon = checked;
         logOn(
-                Engine.field(message, Password.FIELD),
+                checked.key(),
                 new TraderMessage.Logon(
                         TraderMessage.VERSION,
                         token,
                         true,
-                        !lastReport.isEmpty(),
-                        lastReport.isEmpty() ? 0 : DropCopy.reportIn(Long.parseLong(lastReport)),
+                        checked.lastReport().isPresent(),
+                        DropCopy.reportIn(checked.lastReport().orElse(0)),
                         0,
-                        asks(CANCEL_ON_DISCONNECT),
-                        1_000 * Integer.parseInt(heartbeatS),
+                        checked.asks(Logon.CANCEL_ON_DISCONNECT),
+                        checked.heartbeatMs(),
                         0,
-                        asks(MARKETS)));
-    }
-
-    private boolean asks(int logonFlag) {
-        return Engine.field(logon, logonFlag).equals("Y");
+                        checked.asks(Logon.MARKETS)));
     }
 
     /** A drop copy is a session that nothing keeps, and that starts where its logon says. */
@@ -143,12 +110,15 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         generation = Generations.of(loggedOn.lastReport());
         if (!isDropCopy()) {
             load(loggedOn);
-        } else if (!asks(ResetSeqNumFlag.FIELD)) {
-            endLater(CloseCause.MALFORMED, "a drop copy needs ResetSeqNumFlag, and resumes by field " + LAST_REPORT);
+        } else if (!logon().resets()) {
+            endLater(
+                    CloseCause.MALFORMED,
+                    "a drop copy needs ResetSeqNumFlag, and resumes by field " + Logon.LAST_REPORT);
         } else if (asked.lastReport() != 0 && Eras.hasLeapt(asked.lastReport(), loggedOn.lastReport())) {
             endLater(
                     CloseCause.AHEAD,
-                    "the venue has been recovered since that report; log on with field " + LAST_REPORT + " set to 0");
+                    "the venue has been recovered since that report; log on with field " + Logon.LAST_REPORT
+                            + " set to 0");
         } else {
             load(new TraderMessage.LoggedOn(loggedOn.lastRequest(), asked.lastReport(), asked.streamId()));
         }
@@ -219,8 +189,8 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
                 session().keySerial(),
                 generation,
                 restores,
-                asks(ResetSeqNumFlag.FIELD),
-                asks(CANCEL_ON_DISCONNECT),
+                logon().resets(),
+                logon().asks(Logon.CANCEL_ON_DISCONNECT),
                 loggedOn,
                 writersLastRequest);
     }
@@ -232,7 +202,8 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         }
         try {
             FixSession loaded = stored.get();
-            Engine engine = new Engine(logon, token, SessionClock.ofSystem(), loaded.store, loaded, loaded.outbox);
+            Engine engine =
+                    new Engine(logon().text(), token, SessionClock.ofSystem(), loaded.store, loaded, loaded.outbox);
             return () -> {
                 if (isClosed()) {
                     engine.close();
@@ -248,8 +219,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
 
     private void resume(FixSession loaded, Engine engine, TraderMessage.LoggedOn loggedOn) {
         loaded.start(engine, server.loop().nanoTime());
-        String asked = Engine.field(logon, DEADLINE_MS);
-        long deadlineMs = asked.isEmpty() ? Request.DEFAULT_DEADLINE_MS : Long.parseLong(asked);
+        long deadlineMs = logon().deadlineMs();
         if (deadlineMs != 0) {
             loaded.setDeadlines(sinceNs -> session().deadlineAfter(sinceNs, deadlineMs));
         }
@@ -257,6 +227,8 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         loaded.outbox.followStepsBack(session()::steppedBackMs);
         loaded.takeTermsWhile(session()::takesTerms);
         loaded.retellStatesBy(notices::tellAll);
+        loaded.logBy(line ->
+                server.loop().log("the FIX session of account " + session().account() + " " + line));
         conversation = loaded;
         replayThrough = Math.min(loggedOn.lastReport(), loaded.store.lastReportAhead());
         if (isDropCopy() && lacksStatuses(loggedOn)) {
@@ -271,22 +243,22 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     }
 
     private boolean lacksStatuses(TraderMessage.LoggedOn loggedOn) {
-        String lastReport = Engine.field(logon, LAST_REPORT);
-        return lastReport.isEmpty() ? loggedOn.lastReport() != 0 : DropCopy.isAmongStatuses(Long.parseLong(lastReport));
+        OptionalLong lastReport = logon().lastReport();
+        return lastReport.isEmpty() ? loggedOn.lastReport() != 0 : DropCopy.isAmongStatuses(lastReport.getAsLong());
     }
 
     private void answerLogon() {
         open = true;
-        startPulse(1_000 * Integer.parseInt(Engine.field(logon, HeartBtInt.FIELD)), () -> {});
+        startPulse(logon().heartbeatMs(), () -> {});
         try {
             conversation().engine().noteLogonRead(logonReadNs);
-            conversation().receive(logon, logonArrivedNs);
+            conversation().receive(logon().text(), logonArrivedNs);
         } catch (MalformedException e) {
             endLater(CloseCause.MALFORMED, String.valueOf(e.getMessage()));
         }
         if (!conversation().engine().isLoggedOn()) {
             conversation().outbox.disconnect();
-        } else if (asks(MARKETS)) {
+        } else if (logon().asks(Logon.MARKETS)) {
             notices.tellAll();
         }
         serveSoon();
@@ -490,13 +462,13 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         boolean ousted = closed.cause() == CloseCause.SUPERSEDED && !session().isHeldByBroker();
         if (ousted || (open && closed.cause() != CloseCause.SILENT)) {
             server.loop().log("closing the FIX session of account " + session().account() + ": " + closed.detail());
-        } else if (!open && !logon.isEmpty() && !closed.cause().isRetryable()) {
+        } else if (!open && !first.isEmpty() && !closed.cause().isRetryable()) {
             writeText(refusal(closed).toString());
         }
     }
 
     private Message refusal(TraderMessage.Closed closed) {
-        Message logout = Engine.sessionMessage(MsgType.LOGOUT, logon, 1);
+        Message logout = Engine.sessionMessage(MsgType.LOGOUT, first, 1);
         logout.setString(Text.FIELD, closed.cause().label() + ": " + closed.detail());
         return logout;
     }
@@ -513,5 +485,9 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
 
     private FixSession conversation() {
         return requireNonNull(conversation);
+    }
+
+    private Logon logon() {
+        return requireNonNull(logon);
     }
 }

@@ -11,7 +11,9 @@ import java.util.List;
 final class FixFramer extends ByteToMessageDecoder {
     static final int MAX_BODY_BYTES = 4 << 10;
 
-    private static final String START = "8=FIX.4.4\u00019=";
+    static final String BEGIN_STRING = "8=FIX.4.4\u0001";
+
+    private static final String START = BEGIN_STRING + "9=";
     private static final int MAX_LENGTH_DIGITS = 9;
     private static final int TRAILER_BYTES = "10=000\u0001".length();
 

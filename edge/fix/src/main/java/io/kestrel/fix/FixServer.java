@@ -19,6 +19,7 @@ public final class FixServer {
         Map<TextServer, Worker> setUps = new HashMap<>();
         servers.forEach(server ->
                 setUps.put(server, server.loop().call(() -> server.loop().worker("fix"))));
+        requireNonNull(setUps.get(servers.get(0))).run(Dictionary::load, () -> {});
         servers.get(0)
                 .listen(
                         address,

@@ -35,6 +35,7 @@ import quickfix.UnsupportedMessageType;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.NextExpectedMsgSeqNum;
+import quickfix.field.RefSeqNum;
 import quickfix.field.TestReqID;
 
 /** A FIX session between the loading of its notes and the end of its connection. */
@@ -83,6 +84,8 @@ final class FixSession extends ApplicationAdapter {
     private LongFunction<Deadline> deadlineSince = sinceNs -> Deadline.NONE;
     private ToLongFunction<Deadline> carryOver = Deadline::timeMs;
     private Runnable tellStates = () -> {};
+    private Consumer<String> log = line -> {};
+    private boolean hasLoggedReject;
     /** The indexes of the first and last market notices that the trader's view of the states depends on. */
     private long firstNoticeIndex = Long.MAX_VALUE;
 
@@ -148,6 +151,10 @@ final class FixSession extends ApplicationAdapter {
     /** Notices are not stored, so a resend fills their places, and the trader's engine then drops those that it had queued. */
     void retellStatesBy(Runnable teller) {
         tellStates = teller;
+    }
+
+    void logBy(Consumer<String> lines) {
+        log = lines;
     }
 
     void onMarket(MarketChange change) {
@@ -241,7 +248,7 @@ final class FixSession extends ApplicationAdapter {
         tell(
                 "Reports skipped",
                 "This session starts after report " + lastReport + ".",
-                "For earlier reports, log on with field " + FixConnection.LAST_REPORT + ".",
+                "For earlier reports, log on with field " + Logon.LAST_REPORT + ".",
                 OPEN_ORDERS_FOLLOW);
     }
 
@@ -396,13 +403,28 @@ final class FixSession extends ApplicationAdapter {
                     store.confirm(store.indexOf(message.getInt(NextExpectedMsgSeqNum.FIELD)) - 1);
                 }
             }
+            case MsgType.REJECT -> onReject(message);
             default -> {}
         }
     }
 
     @Override
     public void fromApp(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
-        onOrder(Inbound.of(message));
+        if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.BUSINESS_MESSAGE_REJECT)) {
+            onReject(message);
+        } else {
+            onOrder(Inbound.of(message));
+        }
+    }
+
+    /** It is never answered, since the trader's engine might reject the answer too. */
+    private void onReject(Message reject) throws FieldNotFound {
+        if (!hasLoggedReject) {
+            hasLoggedReject = true;
+            String which =
+                    reject.isSetField(RefSeqNum.FIELD) ? "message " + reject.getInt(RefSeqNum.FIELD) : "a message";
+            log.accept("has rejected " + which + "; its further rejects on this connection are not logged");
+        }
     }
 
     private void submit(Ticket ticket, int sequence) {

@@ -1,11 +1,19 @@
 package io.kestrel.fix;
 
+import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldConvertError;
+import quickfix.FieldException;
 import quickfix.UtcTimestampPrecision;
+import quickfix.field.SessionRejectReason;
 import quickfix.field.converter.UtcTimestampConverter;
 
 /** Has the library read and write each second only once, since it takes longer over a time than over a dozen other fields. */
@@ -13,6 +21,9 @@ final class Timestamps {
     static final long UNUSUAL = Long.MIN_VALUE;
 
     private static final int SECOND_CHARS = "20270108-14:30:00".length();
+    private static final String LEAP_SECOND = "23:59:60";
+    private static final Pattern TIME =
+            Pattern.compile("(\\d{8})-(\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{3})?)(?:(?<=\\.\\d{3})(?:\\d{3}){1,3})?");
     private static final int SLOTS = 16;
     private static final AtomicReferenceArray<@Nullable Second> WRITTEN = new AtomicReferenceArray<>(SLOTS);
     /** By the last digit. */
@@ -76,6 +87,26 @@ final class Timestamps {
             READ.set(slot, second);
         }
         return second == null ? UNUSUAL : 1_000 * second.epochS + millis;
+    }
+
+    /**
+     * Any time that FIX allows, as Unix time, in which all of a leap second falls on the start of the next day. The library refuses that
+     * second, and takes 30 February for the 28th.
+     */
+    static long parse(int tag, String text) {
+        Matcher parts = TIME.matcher(text);
+        try {
+            if (parts.matches()) {
+                LocalDate day = LocalDate.parse(parts.group(1), DateTimeFormatter.BASIC_ISO_DATE);
+                LocalDateTime time = parts.group(2).startsWith(LEAP_SECOND)
+                        ? day.plusDays(1).atStartOfDay()
+                        : day.atTime(LocalTime.parse(parts.group(2)));
+                return time.toInstant(ZoneOffset.UTC).toEpochMilli();
+            }
+        } catch (DateTimeParseException noSuchTime) {
+            // Refused below, like any other text.
+        }
+        throw new FieldException(SessionRejectReason.INCORRECT_DATA_FORMAT_FOR_VALUE, tag);
     }
 
     private static @Nullable Second read(String text) {

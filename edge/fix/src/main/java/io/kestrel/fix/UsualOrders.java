@@ -3,8 +3,6 @@ package io.kestrel.fix;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quickfix.ConfigError;
-import quickfix.DataDictionary;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.OnBehalfOfCompID;
@@ -22,7 +20,7 @@ import quickfix.field.TargetSubID;
  */
 final class UsualOrders {
     private static final char END = '\u0001';
-    private static final String START = "8=FIX.4.4\u00019=";
+    private static final String START = FixFramer.BEGIN_STRING + "9=";
     private static final int TRAILER_CHARS = "10=000|".length();
     private static final int DICTIONARY_TAGS = 1_000;
     private static final int FIRST_USER_TAG = 5_000;
@@ -40,7 +38,6 @@ final class UsualOrders {
             OnBehalfOfCompID.FIELD,
             OnBehalfOfSubID.FIELD);
 
-    private static final DataDictionary DICTIONARY = dictionary();
     private static final List<UsualOrders> BY_TYPE = TYPES.chars()
             .mapToObj(type -> new UsualOrders(Character.toString(type)))
             .toList();
@@ -68,16 +65,18 @@ final class UsualOrders {
 
         for (int tag = 1; tag < DICTIONARY_TAGS; tag++) {
             boolean inHeader = HEADER.contains(tag);
-            boolean required = inHeader ? DICTIONARY.isRequiredHeaderField(tag) : DICTIONARY.isRequiredField(type, tag);
+            boolean required = inHeader
+                    ? Dictionary.FIX44.isRequiredHeaderField(tag)
+                    : Dictionary.FIX44.isRequiredField(type, tag);
             requiredFields += required ? 1 : 0;
-            if (inHeader || (DICTIONARY.isMsgField(type, tag) && !DICTIONARY.isGroup(type, tag))) {
+            if (inHeader || (Dictionary.FIX44.isMsgField(type, tag) && !Dictionary.FIX44.isGroup(type, tag))) {
                 Form form = formOf(tag);
                 rules[tag] = form == null ? null : new Rule(form, inHeader, required, choicesOf(tag));
             }
         }
     }
 
-    /** Reads the dictionary, which takes too long for a loop. */
+    /** Makes the tables, which takes too long for a loop. */
     static void load() {}
 
     static @Nullable Order read(String text) {
@@ -169,8 +168,8 @@ final class UsualOrders {
     }
 
     private static @Nullable Form formOf(int tag) {
-        boolean listed = DICTIONARY.hasFieldValue(tag);
-        return switch (DICTIONARY.getFieldType(tag)) {
+        boolean listed = Dictionary.FIX44.hasFieldValue(tag);
+        return switch (Dictionary.FIX44.getFieldType(tag)) {
             case STRING, MULTIPLEVALUESTRING, CURRENCY, EXCHANGE -> listed ? Form.CHARACTER : Form.TEXT;
             case INT, SEQNUM -> listed ? Form.CHARACTER : Form.WHOLE;
             case CHAR -> Form.CHARACTER;
@@ -184,18 +183,10 @@ final class UsualOrders {
     private static String choicesOf(int tag) {
         StringBuilder choices = new StringBuilder();
         for (char one = '0'; one <= 'z'; one++) {
-            if (DICTIONARY.getValueName(tag, String.valueOf(one)) != null) {
+            if (Dictionary.FIX44.getValueName(tag, String.valueOf(one)) != null) {
                 choices.append(one);
             }
         }
         return choices.toString();
-    }
-
-    private static DataDictionary dictionary() {
-        try {
-            return new DataDictionary("FIX44.xml");
-        } catch (ConfigError e) {
-            throw new IllegalStateException("QuickFIX/J has no dictionary of FIX 4.4", e);
-        }
     }
 }

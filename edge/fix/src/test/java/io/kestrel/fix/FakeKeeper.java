@@ -25,6 +25,7 @@ final class FakeKeeper implements SessionNotes.Keeper {
     long freeBytes = CAPACITY_BYTES;
     long writtenBytes;
     boolean upgraded;
+    boolean dropCopy;
     boolean delaysSaves;
     private final List<Runnable> unfinishedSaves = new ArrayList<>();
     private final Map<Long, Note> memosOnTheirWay = new HashMap<>();
@@ -80,6 +81,11 @@ final class FakeKeeper implements SessionNotes.Keeper {
     @Override
     public boolean isUpgraded() {
         return upgraded;
+    }
+
+    @Override
+    public boolean isDropCopy() {
+        return dropCopy;
     }
 
     @Override

@@ -167,12 +167,15 @@ final class Firm implements AutoCloseable {
     }
 
     private String message(String type, String fields) {
-        Message message = Engine.sessionMessage(type, TO_FIRM, nextSequence++);
+        return message(type, nextSequence++, fields);
+    }
+
+    /** The fields may replace those of the header. */
+    static String message(String type, int sequence, String fields) {
+        Message message = Engine.sessionMessage(type, TO_FIRM, sequence);
         fields(fields)
-                .forEach((tag, value) -> (tag == 97 || tag == 52 || tag == 43 || tag == 122
-                                ? message.getHeader()
-                                : message)
-                        .setString(tag, value));
+                .forEach((tag, value) ->
+                        (Dictionary.FIX44.isHeaderField(tag) ? message.getHeader() : message).setString(tag, value));
         if ("DFGq".contains(type)) {
             message.setUtcTimeStamp(TransactTime.FIELD, LocalDateTime.now(ZoneOffset.UTC));
         }

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.kestrel.client.Trader;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
+import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Instrument;
@@ -330,6 +332,27 @@ class FixTest extends SharedVenue {
         try (StockInitiator fix = logOn(12)) {
             venue.revoke(12);
             assertThat(fix.logouts.poll(1, TimeUnit.MINUTES)).startsWith("revoked_key");
+        }
+    }
+
+    @Test
+    void aRefusedLogonOustsNobodyAndResetsNothing() throws Exception {
+        venue.cluster.venue().holderOf(1).change(new OmsChange.AddAccounts(new AccountRange(902, 902, 1)));
+        Key watch = venue.cluster.key(new Identity(Scope.WATCH, "902", 1));
+        try (var live = new NumberedFixSession(venue.cluster, 902, 1)) {
+            live.readThrough("35=A");
+            for (Key key : List.of(venue.cluster.tradeKey(902), watch)) {
+                for (String fault : List.of("464=Y", "52=20200101-00:00:00", "98=1", "789=9")) {
+                    try (var refused = new NumberedFixSession(venue.cluster, key, 1, "141=Y " + fault)) {
+                        assertThat(refused.readThrough("34=1").get(0)).containsEntry(35, "5");
+                    }
+                }
+            }
+            live.send("1", "112=still");
+            live.readThrough("35=0 34=2 112=still");
+        }
+        try (var again = new NumberedFixSession(venue.cluster, 902, 3)) {
+            assertThat(again.readThrough("35=A").get(0)).containsEntry(34, "3");
         }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
+import io.kestrel.platform.Key;
 import io.kestrel.platform.real.Keys;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -33,12 +34,16 @@ final class NumberedFixSession implements AutoCloseable {
     }
 
     NumberedFixSession(Cluster cluster, int account, int nextSent, String logonFields) throws IOException {
+        this(cluster, cluster.tradeKey(account), nextSent, logonFields);
+    }
+
+    NumberedFixSession(Cluster cluster, Key key, int nextSent, String logonFields) throws IOException {
         NodeConfig gateway = cluster.config().node("gateway-1");
         this.socket = new Socket(gateway.address().host(), gateway.ports().fix());
         this.in = new BufferedInputStream(socket.getInputStream());
         this.nextSent = nextSent;
         socket.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
-        send("A", "98=0 108=120 " + logonFields + " 554=" + Keys.format(cluster.tradeKey(account)));
+        send("A", "98=0 108=120 " + logonFields + " 554=" + Keys.format(key));
     }
 
     int nextSent() {
@@ -52,7 +57,9 @@ final class NumberedFixSession implements AutoCloseable {
                 .forEach(message.getHeader()::setString);
         LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC);
         message.getHeader().setUtcTimeStamp(SendingTime.FIELD, now);
-        parse(fields, " ").forEach(message::setString);
+        parse(fields, " ")
+                .forEach((tag, value) ->
+                        (tag == SendingTime.FIELD ? message.getHeader() : message).setString(tag, value));
         if ("DFG".contains(type)) {
             message.setUtcTimeStamp(TransactTime.FIELD, now);
         }
