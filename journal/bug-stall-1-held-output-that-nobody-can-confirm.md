@@ -1,6 +1,6 @@
-# stall-1: a group waits for output that a rebooted member holds back (seed 70003738, open)
+# stall-1: a group waits for output that a rebooted member holds back (seed 70003738)
 
-Found by a model that ran over 6,000 of the simulator's seeds from 70,000,001 on edd6bbc4. No other failed. It has not been shown on real processes.
+**Fixed under rules 7.** Found by a model that ran over 6,000 of the simulator's seeds from 70,000,001 on edd6bbc4. No other failed. It has not been shown on real processes.
 
 **How it showed.** `oms-1` had no serving leader 20 s after every fault had ended. Nothing was lost or wrong. It took three things at once:
 
@@ -13,13 +13,19 @@ It sent its quick digest of entry 27, but a member that starts from a snapshot h
 
 **Wrong guess.** Its status gave 24 as the applied index, so we first looked for what had stopped it from applying. The status gives the released index.
 
-**Not fixed.** We tried nothing. Both ways that we see change what may leave a node, and this delay needs faults on all three members.
+**Fix.** A member that loads a snapshot starts its `Trail` with that state's quick digest, and counts it as agreed. Its heartbeats then carry the digest, and a peer that has computed the same releases its output.
+Nothing more is stored, since the digest is a function of the state.
 
-| To try | Doubt |
+We had doubted this: a member that has copied a snapshot would vouch for the member that wrote it. The doubt is void, because a snapshot becomes valid only once a majority has had its state.
+
+**A first sketch was half a fix.** It passed the seed, whose snapshot ended at a command. An idle group's snapshot ends at a check, one entry after the peer's last command, and the peer waited for a command at that index for good.
+So the trail now also has a digest at each check, for comparing only. What a member sends is unchanged until it loads a snapshot.
+
+**Beside 0.6.0.** Such a member has no digest at a check, would compare a stale slot, and would start a false dispute. So the digest is sent only from a snapshot of rules 7, and the stall stays possible until those have started.
+
+| Not built | Why not |
 | --- | --- |
-| Store the quick digest with the snapshot | A member that has copied a snapshot would then vouch for the member that wrote it |
-| Give held output to a peer that names the checksum at its end, as a repair can | The peer's checksum must be one that a majority had |
+| Give held output to a peer that names the checksum at its end, as a repair can | A second way for output to leave a node |
+| Have checks advance the trail's last index too | Every check would cost another acknowledgement, and would need the same care beside 0.6.0 |
 
-Whether forcing the rebooted member's admission ends the wait was not tried.
-
-**Test.** `HeldOutputTest` replays the seed, and is expected to fail. A change to the messages can give the seed another run without mending this.
+**Test.** `HeldOutputTest` stages both ends of a snapshot, and both failed without the fix. It used to replay the seed, which no longer reached the stall once rules 7 had been opened.

@@ -2,21 +2,62 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.testkit.KnownBug;
-import org.junit.jupiter.api.Test;
+import io.kestrel.config.Tuning;
+import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Position;
+import io.kestrel.simulator.exchange.ExchangeSize;
+import io.kestrel.simulator.exchange.SimReplica;
+import io.kestrel.simulator.world.SimHost;
+import io.kestrel.simulator.world.World;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Output that only one member still has, which that member computed anew after a reboot. */
+/**
+ * Output that only one member still has, which that member computed anew after a reboot. The leader starts from a snapshot
+ * and has lost a file of it, and the third member needs that snapshot.
+ */
 class HeldOutputTest {
-    /** The leader starts from a snapshot and has lost a file of it. One follower has rebooted, and the other needs that snapshot. */
-    private static final long SEED = 70_003_738;
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itReachesTheMembersThatWaitForIt(boolean snapshotEndsAtACheck) {
+        var tuning = new Tuning(100, 2 << 10, 1 << 10, 512, 1 << 10, 100, 1L << 30, 16 << 10);
+        var scenario = new Scenario(new ExchangeSize(3, 1, 1, 1, tuning));
+        SimReplica leader = scenario.awaitLeader("oms-1");
+        SimReplica rebooted = scenario.peersOf(leader).get(0);
+        SimReplica behind = scenario.peersOf(leader).get(1);
+        behind.host().crash();
+        scenario.trade(500);
+        scenario.waitSeconds(1);
+        // With no gateway there are no leases, and so the deposits are the last commands.
+        scenario.exchange.gateways().forEach(SimHost::crash);
+        scenario.waitSeconds(15);
+        scenario.group("bus-1").hosts().forEach(SimHost::crash);
+        // A check follows the first deposits at once, and the next is not due for 100 ms.
+        for (int i = 0; i < 2; i++) {
+            scenario.exchange.topUp();
+            scenario.exchange.await("they are committed", scenario.exchange.operator()::isIdle);
+        }
+        scenario.waitSeconds(snapshotEndsAtACheck ? 1 : 0);
+        scenario.snapshot(leader);
+        scenario.waitSeconds(1);
+        NodeStatus status = scenario.statusOf(leader);
+        assertThat(status.lastIndex() - status.snapshotIndex()).isEqualTo(snapshotEndsAtACheck ? 0 : 1);
+        Position held = scenario.output(leader, "changes-1").last();
+        leader.host().crash();
+        rebooted.host().cutPower();
+        leader.host().disk().paths().stream()
+                .filter(path -> path.contains("changes-1"))
+                .forEach(leader.host().disk()::erase);
+        scenario.forgetHistory();
 
-    @Test
-    void itReachesTheMembersThatWaitForIt() {
-        Simulation.Verdict verdict = Simulation.run(SEED);
+        scenario.group("oms-1").hosts().forEach(SimHost::start);
 
-        KnownBug.expectFailure(
-                "stall-1",
-                "waited in vain until every group has a leader",
-                () -> assertThat(verdict.failure()).isEmpty());
+        assertThat(scenario.world.runUntil(
+                        () -> scenario.group("oms-1").leader().isPresent(), 5 * World.SECONDS))
+                .as("a leader serves")
+                .isTrue();
+        assertThat(scenario.logOf(behind)).anyMatch(line -> line.startsWith("installed a snapshot"));
+        assertThat(scenario.output(behind, "changes-1").last()).isEqualTo(held);
+        scenario.healAndAudit();
     }
 }

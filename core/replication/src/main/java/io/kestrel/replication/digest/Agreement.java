@@ -125,6 +125,11 @@ public final class Agreement {
         compareExchanges();
     }
 
+    public void onCheck(long index, long quickDigest) {
+        trail.onCheck(index, quickDigest);
+        compareExchanges();
+    }
+
     /** A difference stops nobody, since an earlier release may have logged it. The living settle the dispute. */
     public void onLogged(Confirmed logged) {
         Long digest = own.get(logged.index);
@@ -146,6 +151,15 @@ public final class Agreement {
         if (confirmed.index > 0) {
             own.put(confirmed.index, digest);
         }
+    }
+
+    /**
+     * The state that has just replaced this node's is one that a majority had. Its digest lets a peer that has computed the
+     * same release its output, which the group may need before it can commit another command.
+     */
+    public void onAgreedSnapshot(long index, long quickDigest) {
+        trail.restartAt(index, quickDigest);
+        matchedIndex = index;
     }
 
     private Comparison comparisonWith(String peer) {

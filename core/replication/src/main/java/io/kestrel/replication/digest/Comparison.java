@@ -40,7 +40,7 @@ final class Comparison {
      */
     long findNewDifference() {
         long foundIndex = 0;
-        while (oldestIndex != 0 && oldestIndex <= trail.lastIndex()) {
+        while (oldestIndex != 0 && oldestIndex <= trail.throughIndex()) {
             if (trail.has(oldestIndex)) {
                 boolean differed = differs;
                 differs = trail.digestAt(oldestIndex) != oldestDigest;

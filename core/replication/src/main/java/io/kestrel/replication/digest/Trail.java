@@ -1,8 +1,8 @@
 package io.kestrel.replication.digest;
 
 /**
- * This node's {@linkplain io.kestrel.replication.StateMachine#quickDigest quick digest} after each of its recent commands. The thread that applies
- * them writes beyond the last that was delivered, and the loop reads up to it.
+ * This node's {@linkplain io.kestrel.replication.StateMachine#quickDigest quick digest} after each of its recent entries. The thread that applies
+ * commands writes beyond the last that was delivered, and the loop reads up to it.
  */
 public final class Trail {
     /** More than the entries of the longest stretch, so that the two threads never meet. */
@@ -11,6 +11,7 @@ public final class Trail {
     private final long[] digests = new long[2 * KEPT];
     private long afterIndex;
     private long lastIndex;
+    private long throughIndex;
 
     public void record(long index, long digest) {
         digests[slotOf(index)] = digest;
@@ -18,14 +19,28 @@ public final class Trail {
 
     void onDelivered(long commandIndex) {
         lastIndex = commandIndex;
+        throughIndex = commandIndex;
+    }
+
+    /** A peer's snapshot may end at a check, and its digest then comes under that index. */
+    void onCheck(long index, long digest) {
+        record(index, digest);
+        throughIndex = index;
+    }
+
+    void restartAt(long index, long digest) {
+        restartAfter(index - 1);
+        record(index, digest);
+        onDelivered(index);
     }
 
     void restartAfter(long index) {
         afterIndex = index;
         lastIndex = 0;
+        throughIndex = 0;
     }
 
-    /** The last command that is wholly applied, or 0 if none has been since a snapshot was loaded. */
+    /** The last command that is wholly applied. Before the first, it is the end of an agreed snapshot, or 0. */
     public long lastIndex() {
         return lastIndex;
     }
@@ -34,12 +49,17 @@ public final class Trail {
         return digestAt(lastIndex);
     }
 
-    boolean has(long commandIndex) {
-        return commandIndex <= lastIndex && commandIndex > Math.max(afterIndex, lastIndex - KEPT);
+    /** The last entry of any kind that has a digest here. */
+    long throughIndex() {
+        return throughIndex;
     }
 
-    public long digestAt(long commandIndex) {
-        return digests[slotOf(commandIndex)];
+    boolean has(long index) {
+        return index <= throughIndex && index > Math.max(afterIndex, throughIndex - KEPT);
+    }
+
+    public long digestAt(long index) {
+        return digests[slotOf(index)];
     }
 
     private static int slotOf(long index) {

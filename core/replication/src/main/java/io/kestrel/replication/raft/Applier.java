@@ -188,6 +188,9 @@ final class Applier {
         paused = false;
         history.commit(snapshot.index());
         agreement.onStateReplaced(snapshot.index(), snapshot.confirmed(), machine.digest());
+        if (snapshot.index() > 0 && machine.startedRules() >= PeerMessage.SNAPSHOT_DIGESTS_SINCE_RULES) {
+            agreement.onAgreedSnapshot(snapshot.index(), machine.quickDigest());
+        }
     }
 
     /** Whether the machine holds just what has been delivered, and the loop can read it without waiting. */
@@ -320,6 +323,7 @@ final class Applier {
         agreement.onLogged(CheckEntry.in(entry).confirmed());
         long digest = machine.digest();
         agreement.onOwnDigest(appliedIndex, digest, afterCommands);
+        agreement.onCheck(appliedIndex, machine.quickDigest());
         afterCommands = false;
         peers.accept(new PeerMessage.Digest(appliedIndex, digest));
     }

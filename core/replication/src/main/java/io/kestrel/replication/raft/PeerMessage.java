@@ -16,6 +16,9 @@ public sealed interface PeerMessage {
     /** Until these rules have started, a member may be of a release that knows neither {@link AskOpinion} nor {@link Pauses}. */
     int AGREEING_SINCE_RULES = 6;
 
+    /** Until these have, a member may keep no quick digest of a check, at which a snapshot can end. */
+    int SNAPSHOT_DIGESTS_SINCE_RULES = 7;
+
     /**
      * Opens a link, so that a node at a wrong address is noticed. It is answered by another, and sent again when the
      * sender's roll or proofs change. So it speaks for every request for a vote and every append that follows it.
