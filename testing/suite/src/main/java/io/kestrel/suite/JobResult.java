@@ -6,13 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A job that has ended, with an outcome for every check of it. */
-record JobResult(Job job, Duration time, List<TestOutcome> outcomes) {
+record JobResult(Job job, Duration time, Usage usage, List<TestOutcome> outcomes) {
     /**
      * Fails each check of which nothing was told.
      *
      * @param trouble what went wrong with the process, if anything
      */
-    static JobResult of(Job job, Duration time, List<TestOutcome> told, String trouble) {
+    static JobResult of(Job job, Duration time, Usage usage, List<TestOutcome> told, String trouble) {
         List<TestOutcome> outcomes = new ArrayList<>(told);
         for (PlannedTest check : job.checks()) {
             if (told.stream().noneMatch(outcome -> outcome.concerns(check))) {
@@ -23,7 +23,7 @@ record JobResult(Job job, Duration time, List<TestOutcome> outcomes) {
         if (!trouble.isEmpty() && outcomes.size() == told.size()) {
             outcomes.add(new TestOutcome(Status.FAILED, 0, job.name(), trouble));
         }
-        return new JobResult(job, time, outcomes);
+        return new JobResult(job, time, usage, outcomes);
     }
 
     long count(Status status) {

@@ -40,9 +40,10 @@ record Runner(Path reports, Duration patience, Function<Job, List<String>> javaF
                     .redirectErrorStream(true)
                     .redirectOutput(folder.resolve("output.txt").toFile())
                     .start();
+            var usage = new Usage();
             String trouble;
             try {
-                if (awaitEnd(job, process, outcomes)) {
+                if (awaitEnd(job, process, outcomes, () -> usage.sample(processesOf(process, scratch)))) {
                     trouble = process.exitValue() == 0 ? "" : "exit code " + process.exitValue();
                 } else {
                     trouble = "hung: no test ended in " + patienceSeconds(job) + " s";
@@ -61,7 +62,7 @@ record Runner(Path reports, Duration patience, Function<Job, List<String>> javaF
                             .toList()
                     : List.of(
                             new TestOutcome(Status.PASSED, (System.nanoTime() - startNs) / 1_000_000, job.name(), ""));
-            JobResult result = JobResult.of(job, Duration.ofNanos(System.nanoTime() - startNs), told, trouble);
+            JobResult result = JobResult.of(job, Duration.ofNanos(System.nanoTime() - startNs), usage, told, trouble);
             if (result.count(Status.FAILED) > 0) {
                 scratch.copyLogsTo(folder);
             }
@@ -85,12 +86,15 @@ record Runner(Path reports, Duration patience, Function<Job, List<String>> javaF
         return patience.toSeconds() * (job.name().equals("lint") ? 2 : 1);
     }
 
-    private boolean awaitEnd(Job job, Process process, Path outcomes) throws IOException, InterruptedException {
+    private boolean awaitEnd(Job job, Process process, Path outcomes, Runnable everySecond)
+            throws IOException, InterruptedException {
         long bytes = 0;
         for (long quietSeconds = 0; quietSeconds < patienceSeconds(job); quietSeconds++) {
             if (process.waitFor(1, TimeUnit.SECONDS)) {
                 return true;
-            } else if (Files.size(outcomes) > bytes) {
+            }
+            everySecond.run();
+            if (Files.size(outcomes) > bytes) {
                 bytes = Files.size(outcomes);
                 quietSeconds = 0;
             }

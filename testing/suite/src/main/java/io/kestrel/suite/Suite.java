@@ -85,12 +85,13 @@ public final class Suite implements Callable<Integer> {
             return new JobResult(
                     job,
                     Duration.ZERO,
+                    new Usage(),
                     List.of(new TestOutcome(Status.SKIPPED, 0, job.name(), "install " + String.join(" and ", tools))));
         }
         try {
             return runner.run(job);
         } catch (IOException | InterruptedException | RuntimeException e) {
-            return JobResult.of(job, Duration.ZERO, List.of(), e.toString());
+            return JobResult.of(job, Duration.ZERO, new Usage(), List.of(), e.toString());
         }
     }
 

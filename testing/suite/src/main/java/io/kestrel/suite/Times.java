@@ -30,7 +30,9 @@ final class Times {
     static List<String> linesOf(List<JobResult> results) {
         return results.stream()
                 .sorted(Comparator.comparing(result -> result.job().name()))
-                .map(result -> result.time().toSeconds() + "\t" + result.job().name())
+                .map(result -> result.time().toSeconds() + "\t" + result.job().name() + "\t"
+                        + result.usage().processorSeconds() + "\t"
+                        + result.usage().mostProcesses())
                 .toList();
     }
 }
