@@ -6,8 +6,11 @@ import org.agrona.DirectBuffer;
 public interface Scratchpad {
     int CAPACITY = 8_192;
 
-    /** A replica's witness has so many at the start. The rest are its program's. */
+    /** A replica's witness has so many at the start. */
     int WITNESS_BYTES = 256;
+
+    /** Its date has so many at the end. */
+    int DATE_BYTES = 256;
 
     /** What was last written, padded with zeros to {@link #CAPACITY}; all zeros after a reboot. */
     byte[] read();

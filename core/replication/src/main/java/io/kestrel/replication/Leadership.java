@@ -19,12 +19,6 @@ public interface Leadership extends ReplicaView {
     /** The effects of the entries through this one may leave this node. */
     long releasedIndex();
 
-    /**
-     * Another group has kept this one's time running, which the log does not through an outage. It only decides between members' clocks
-     * that could each be the median.
-     */
-    void remindOfTime(long timeMs);
-
     /** About the time that an entry would get now. */
     long timeMs();
 

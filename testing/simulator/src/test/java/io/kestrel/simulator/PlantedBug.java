@@ -297,11 +297,11 @@ enum PlantedBug {
             "Math.max(0, longestWaitMs)",
             "Math.max(0, longestWaitMs) + 15",
             () -> new SlowTurnTest().tradeThroughAStallOf(SlowTurnTest.DEADLINE_MS - 10)),
-    CORRECTION_FORGOTTEN_IN_A_PAUSE(
+    JUMP_OF_THE_CLOCKS_FOLLOWED(
             "replication/raft/GroupClock",
-            "agreedSinceEntry = true;",
-            "",
-            () -> new WallClockTest().aCorrectionThatNoEntryShowsOutlastsAPauseOfTheWholeGroup()),
+            "Math.abs(aheadMs) > FOLLOWED_MS ? aheadMs : 0",
+            "0",
+            () -> new WallClockTest().aJumpOfMostClocksAndTheirReturnMisdateNothing(5_000)),
     JOINER_COMMITS_ITS_OWN_ADDITION(
             "replication/log/Membership",
             "commitIndex >= joinedAt ||",

@@ -8,7 +8,6 @@ import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +63,7 @@ class WallClockTest {
 
     @ParameterizedTest
     @ValueSource(longs = {YEAR_MS, -YEAR_MS})
-    void timesComeBackWithTheClocksOfAMajorityUnderASittingLeader(long errorMs) {
+    void aJumpOfMostClocksAndTheirReturnMisdateNothing(long errorMs) {
         var scenario = new Scenario(5);
         List<SimReplica> majority = new ArrayList<>();
         for (String group : GROUPS) {
@@ -74,7 +73,7 @@ class WallClockTest {
 
         majority.forEach(replica -> replica.host().jumpWallClock(errorMs));
         scenario.waitSeconds(1);
-        assertDates(scenario, errorMs);
+        assertDates(scenario, 0);
         majority.forEach(replica -> replica.host().jumpWallClock(-errorMs));
         scenario.waitSeconds(1);
         assertDates(scenario, 0);
@@ -196,12 +195,7 @@ class WallClockTest {
     /** The entry that waited in its socket seems new, so the log's time is behind by the pause. */
     @Test
     void andIfAnEntryWaitedForIt() {
-        long behindMs = msEarlyAfterAPause(true);
-
-        KnownBug.expectFailure(
-                "pause-1",
-                "it is dated early",
-                () -> assertThat(behindMs).as("it is dated early").isLessThan(100));
+        assertThat(msEarlyAfterAPause(true)).isLessThan(100);
     }
 
     /** Returns how early a transfer is dated, once a paused member has taken over beside one with a slow clock. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Link;
 import io.kestrel.platform.MalformedException;
-import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NoOtherCase;
@@ -19,7 +18,6 @@ import org.agrona.DirectBuffer;
 public final class PeerInbox {
     private record Caller(Member process, long pair, Lineage lineage) {}
 
-    private final Platform platform;
     private final ReplicaSettings settings;
     private final History history;
     private final Peers peers;
@@ -34,7 +32,6 @@ public final class PeerInbox {
     private boolean stopped;
 
     PeerInbox(
-            Platform platform,
             ReplicaSettings settings,
             History history,
             Peers peers,
@@ -45,7 +42,6 @@ public final class PeerInbox {
             Installer installer,
             Voter voter,
             Roles roles) {
-        this.platform = platform;
         this.settings = settings;
         this.history = history;
         this.peers = peers;
@@ -155,7 +151,7 @@ public final class PeerInbox {
                 peers.reply(link, new PeerMessage.Ping(true));
             }
         } else if (message instanceof PeerMessage.AskTime ask) {
-            peers.reply(link, new PeerMessage.Time(ask.askedMs(), platform.epochMillis()));
+            peers.reply(link, clock.answer(ask));
         } else if (message instanceof PeerMessage.Time time) {
             clock.onTime(from, time);
         } else if (message instanceof PeerMessage.StillLeading still) {

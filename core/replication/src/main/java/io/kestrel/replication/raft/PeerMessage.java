@@ -249,7 +249,17 @@ public sealed interface PeerMessage {
     record AskTime(long askedMs) implements PeerMessage {}
 
     @Tag(20)
-    record Time(long askedMs, long epochMillis) implements PeerMessage {}
+    record Time(long askedMs, long epochMillis, @Since(7) Date date) implements PeerMessage {}
+
+    /**
+     * A member's copy of its group's date. See {@link KeptDate}.
+     *
+     * @param term that of the leader that it comes from, or zero if the member has none
+     * @param serial rises with each word of that leader
+     * @param earlierMs with {@code laterMs}: how far the date can lie from {@code timeMs}
+     * @param guess whether it was taken from the clocks after a long outage, and no operator has confirmed it
+     */
+    record Date(long term, long serial, long timeMs, long earlierMs, long laterMs, boolean guess) {}
 
     /**
      * A leader's query, for a follower to answer too. See {@link SecondOpinions}.

@@ -89,7 +89,7 @@ public final class Replica implements Leadership {
         Turns turns = new Turns(platform, settings, peers);
         compactor = new Compactor(platform, settings, history, applier, agreement, turns);
         installer = new Installer(platform, history, peers, applier, compactor);
-        clock = new GroupClock(platform, settings, history, peers, applier);
+        clock = new GroupClock(platform, settings, history, peers, applier, pad);
         candidacy = new Candidacy(platform, settings, history, applier, installer);
         Absentees absentees = new Absentees(platform, settings, history, key);
         roles = new Roles(
@@ -97,8 +97,7 @@ public final class Replica implements Leadership {
         handovers = new Handovers(platform, settings, history, peers, candidacy, roles);
         Voter voter = new Voter(platform, settings, history, peers, candidacy, roles);
         opinions = new SecondOpinions(machine, history, peers, applier, agreement);
-        inbox = new PeerInbox(
-                platform, settings, history, peers, agreement, opinions, clock, turns, installer, voter, roles);
+        inbox = new PeerInbox(settings, history, peers, agreement, opinions, clock, turns, installer, voter, roles);
         lastCycleNs = platform.nanoTime();
         nextReviewNs = lastCycleNs;
         store.agent.setErrand(this::runErrand);
@@ -126,7 +125,7 @@ public final class Replica implements Leadership {
         peers.alsoDial(roles.current() instanceof Leader leader ? leader.invited() : null);
         peers.follow(roles.isForced() && !(roles.current() instanceof Leader));
         peers.poll(nowNs);
-        clock.poll(nowNs);
+        clock.poll(nowNs, roles.current() instanceof Leader);
         candidacy.poll(nowNs);
         if (nowNs - nextReviewNs >= 0) {
             nextReviewNs = nowNs + settings.heartbeatNs();
@@ -316,6 +315,10 @@ public final class Replica implements Leadership {
         return agreement.isDisputed();
     }
 
+    public GroupClock clock() {
+        return clock;
+    }
+
     public Handovers handovers() {
         return handovers;
     }
@@ -358,11 +361,6 @@ public final class Replica implements Leadership {
     @Override
     public long propose(DirectBuffer command) {
         return ((Leader) roles.current()).propose(command);
-    }
-
-    @Override
-    public void remindOfTime(long timeMs) {
-        clock.onReminder(timeMs);
     }
 
     @Override

@@ -122,11 +122,6 @@ public final class Proposer implements MachineAdapter.Observer {
         }
     }
 
-    /** See {@link Leadership#remindOfTime}. */
-    public void remindOfTime(long timeMs) {
-        replica.get().remindOfTime(timeMs);
-    }
-
     /** See {@link Leadership#timeMs}. */
     public long timeMs() {
         return replica.get().timeMs();

@@ -136,9 +136,6 @@ public final class LeaderDesk {
             // Receipts are timed by the last sequence that they confirm.
             long timedId =
                     receipts ? Receipt.lastSequenceIn(block) : block.last().id();
-            if (append.leastTimeMs() > 0 && !append.isTick() && session.scope() == Scope.NODE) {
-                proposer.remindOfTime(append.leastTimeMs());
-            }
             var entry = new LogCommand.Append(stream, append.epoch(), block, sendersMs, append.isTick());
             propose(session, entry, bytes, applied -> {
                 relay.ifPresent(early -> early.onApplied(adapter.inlet(stream), applied.refusal() != null));

@@ -16,7 +16,6 @@ import io.kestrel.oms.OmsMachine;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
-import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
@@ -46,7 +45,6 @@ public final class OmsProgram implements Program {
     private final InputControl input;
     private final Batches batches;
     private final MemorySurvey memory;
-    private final ClockReturns clockReturns;
     private final DeadlineTimes deadlines;
     private final HeldReplies replies;
     private final LedgerVotes<Recorded.Point> releases = new LedgerVotes<>();
@@ -75,7 +73,6 @@ public final class OmsProgram implements Program {
                 node.config());
         replies = new HeldReplies(node);
         deadlines = new DeadlineTimes(node);
-        clockReturns = new ClockReturns(node);
         // Gateways read reports from followers.
         node.replica().serveFromFollowers();
         addIntakes();
@@ -137,13 +134,10 @@ public final class OmsProgram implements Program {
                                             ? new NodeMessage.Reply(call, reply)
                                             : new NodeMessage.Rejected(call, doubt))));
         } else if (Codec.isOfKind(command, OmsCall.TellReturns.class)) {
-            clockReturns.left.onWord((OmsCall.TellReturns) OmsCall.CODEC.decode(command));
             replied.accept(Upkeep.NOTHING);
-        } else if (Codec.isOfKind(command, OmsCall.CloseDays.class)
-                && OmsCall.CODEC.decode(command) instanceof OmsCall.CloseDays close
-                && !(session.scope() == Scope.NODE && close.basis() == Change.Basis.RETURN)) {
-            clockReturns.left.judge(
-                    session, close.readerTimeMs(), judged -> node.call(OmsCall.CODEC.encode(judged), replied));
+        } else if (Codec.isOfKind(command, OmsCall.CloseDays.class)) {
+            var close = (OmsCall.CloseDays) OmsCall.CODEC.decode(command);
+            node.call(OmsCall.CODEC.encode(new OmsCall.CloseDays(close.readerTimeMs())), replied);
         } else {
             node.call(entryFor(session, command), replied);
         }
@@ -155,7 +149,6 @@ public final class OmsProgram implements Program {
         if (retention != null) {
             retention.poll(machine().hasBrokers(), nowNs);
         }
-        clockReturns.poll(machine(), nowNs, leading);
         deadlines.poll(machine(), nowNs, leading);
         steps.onApplied(
                 node.adapter().appliedIndex(),
@@ -204,14 +197,12 @@ public final class OmsProgram implements Program {
     public void onLeadChanged() {
         batches.clear();
         replies.clear();
-        clockReturns.left.onLeadChanged();
     }
 
     @Override
     public void forget(CallerSession session) {
         batches.forget(session);
         replies.forget(session);
-        clockReturns.left.forget(session);
     }
 
     @Override

@@ -14,7 +14,6 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,10 +40,7 @@ class ClocksInOutagesTest {
     void anOrderHasExpiredAlthoughMatchingReturnsWithBothClocksSlow() {
         buyAfterAnExpiryInAnOutage(-15_000, 2);
 
-        KnownBug.expectFailure(
-                "cluster-3",
-                "it traded",
-                () -> assertThat(alice.reports).as("it traded").doesNotContain(Report.Kind.FILL));
+        assertThat(alice.reports).doesNotContain(Report.Kind.FILL).contains(Report.Kind.CANCELLED);
     }
 
     private void buyAfterAnExpiryInAnOutage(long stepMs, int clocks) {

@@ -17,7 +17,6 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,8 +103,7 @@ class DeadlinesTest {
             floor.world.runFor(100 * World.MILLIS);
         }
 
-        KnownBug.expectFailure(
-                "ground-2", "CANCELLED", () -> assertThat(alice.reports).containsOnly(Report.Kind.ACCEPTED));
+        assertThat(alice.reports).containsOnly(Report.Kind.ACCEPTED);
     }
 
     /** The pause is too short for an election, so the block is not sent again with a fresh time. */

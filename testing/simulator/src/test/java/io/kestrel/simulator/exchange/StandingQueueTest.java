@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.TraderOptions;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,12 +18,7 @@ class StandingQueueTest {
 
     @Test
     void theyDoSoThroughAStepBack() {
-        List<Outcome> answers = answersAroundAStepOf(-6_000);
-
-        KnownBug.expectFailure(
-                "quoin-3",
-                "a late order is in",
-                () -> assertThat(answers).as("a late order is in").doesNotContain(Outcome.ACCEPTED));
+        assertThat(answersAroundAStepOf(-6_000)).containsOnly(Outcome.EXPIRED);
     }
 
     private static List<Outcome> answersAroundAStepOf(long stepMs) {
