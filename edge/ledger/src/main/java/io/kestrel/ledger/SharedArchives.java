@@ -1,5 +1,7 @@
 package io.kestrel.ledger;
 
+import io.kestrel.ledger.database.SqliteFile;
+import java.util.Optional;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Archive;
 import java.io.IOException;
@@ -15,12 +17,12 @@ final class SharedArchives {
     static void requireSeparate(NodeConfig own, List<NodeConfig> others) throws IOException {
         Path place = own.archive().orElseThrow().dir();
         for (NodeConfig other : others) {
-            // One data_dir in two ledgers' entries is a path on two hosts.
-            if (other.jdbcUrl().isEmpty()
-                    && shareADevice(place, other.dataDir())
-                    && !Files.isSameFile(own.dataDir(), other.dataDir())
+            Optional<Path> database = SqliteFile.folderOf(other);
+            if (database.isPresent()
+                    && shareADevice(place, database.get())
+                    && !haveOneDataDir(own, other)
                     && !shareTheirDatabasesDevice(own, other)) {
-                throw sharing("database", other.dataDir());
+                throw sharing("database", database.get());
             }
             if (other.archive().isEmpty()) {
                 continue;
@@ -37,10 +39,14 @@ final class SharedArchives {
 
     /** Then, as in a cluster on one machine, moving the rows makes nothing worse. */
     private static boolean shareTheirDatabasesDevice(NodeConfig one, NodeConfig other) throws IOException {
-        return one.jdbcUrl().isEmpty()
-                && other.jdbcUrl().isEmpty()
-                && shareADevice(one.dataDir(), other.dataDir())
-                && !Files.isSameFile(one.dataDir(), other.dataDir());
+        Optional<Path> ours = SqliteFile.folderOf(one);
+        Optional<Path> theirs = SqliteFile.folderOf(other);
+        return ours.isPresent() && theirs.isPresent() && shareADevice(ours.get(), theirs.get()) && !haveOneDataDir(one, other);
+    }
+
+    /** One data_dir in two ledgers' entries is a path on two hosts. */
+    private static boolean haveOneDataDir(NodeConfig own, NodeConfig other) throws IOException {
+        return Files.exists(other.dataDir()) && Files.isSameFile(own.dataDir(), other.dataDir());
     }
 
     private static boolean shareADevice(Path own, Path other) throws IOException {

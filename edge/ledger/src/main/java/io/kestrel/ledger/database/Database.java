@@ -20,7 +20,7 @@ public abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
     /** The database that a ledger is configured with, or else a SQLite file in its data folder. */
     public static Database of(NodeConfig ledger) {
         Database database = ledger.jdbcUrl().isEmpty()
-                ? at(SqliteDatabase.PREFIX + SqliteDatabase.defaultFile(ledger).toUri())
+                ? new SqliteDatabase(SqliteDatabase.defaultFile(ledger))
                 : at(ledger.jdbcUrl());
         database.archive = Archive.of(ledger);
         return database;
@@ -29,12 +29,12 @@ public abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
     /** The URL may hold a password, so no message repeats it. */
     static Database at(String jdbcUrl) {
         if (jdbcUrl.startsWith(SqliteDatabase.PREFIX)) {
-            return new SqliteDatabase(jdbcUrl);
+            return new SqliteDatabase(SqliteFile.named(jdbcUrl));
         }
         if (jdbcUrl.startsWith(PostgresDatabase.PREFIX)) {
             return new PostgresDatabase(jdbcUrl);
         }
-        throw new IllegalArgumentException("the ledger's database URL must start with " + SqliteDatabase.PREFIX + " or "
+        throw new IllegalArgumentException("a ledger's jdbc_url must start with " + SqliteDatabase.PREFIX + " or "
                 + PostgresDatabase.PREFIX);
     }
 
@@ -59,7 +59,7 @@ public abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
     abstract BulkInsert bulkInsert(Connection connection, String table, List<BulkInsert.Column> columns)
             throws SQLException;
 
-    /** Equal for two databases that one failure could take together. Empty if only this ledger uses it. */
+    /** Equal for two databases that one failure could take together. Empty if only this ledger uses it. Throws if its rows might not last. */
     abstract String server(Connection connection) throws SQLException;
 
     /** Closes every connection if they no longer lead to the stored data. */

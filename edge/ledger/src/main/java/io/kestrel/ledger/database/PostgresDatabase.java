@@ -1,5 +1,7 @@
 package io.kestrel.ledger.database;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.postgresql.core.BaseConnection;
 final class PostgresDatabase extends Database {
     static final String PREFIX = "jdbc:postgresql:";
 
+    private static final int DEFAULT_PORT = 5432;
     private static final int QUERY_TIMEOUT_MS = 60_000;
 
     private static final String LOCK_NOT_AVAILABLE = "55P03";
@@ -104,16 +107,25 @@ final class PostgresDatabase extends Database {
         return hostOf(connection).equals(host);
     }
 
+    /** The driver gets one host at a time. It would look a whole list up in the password file, and keep only the last error. */
     private Connection openAtTheLastHostOrAny() throws SQLException {
-        Matcher hosts = SEVERAL_HOSTS.matcher(url);
-        if (!host.isEmpty() && hosts.lookingAt()) {
+        Matcher several = SEVERAL_HOSTS.matcher(url);
+        if (!several.lookingAt()) {
+            return open(url, DRIVER_DEFAULTS);
+        }
+        List<String> errors = new ArrayList<>();
+        for (String each : Stream.concat(Stream.of(host), Stream.of(several.group(1).split(",")))
+                .filter(each -> !each.isEmpty())
+                .map(each -> each.matches(".*:\\d+") ? each : each + ":" + DEFAULT_PORT)
+                .distinct()
+                .toList()) {
             try {
-                return open(url.substring(0, hosts.start(1)) + host + url.substring(hosts.end(1)), DRIVER_DEFAULTS);
-            } catch (SQLException away) {
-                // The next try names the cause, if it lasts.
+                return open(url.substring(0, several.start(1)) + each + url.substring(several.end(1)), DRIVER_DEFAULTS);
+            } catch (SQLException e) {
+                errors.add(each + ": " + e.getMessage());
             }
         }
-        return open(url, DRIVER_DEFAULTS);
+        throw new SQLException(String.join(" ", errors));
     }
 
     private static String hostOf(Connection connection) throws SQLException {
@@ -165,13 +177,8 @@ final class PostgresDatabase extends Database {
         return Schema.POSTGRESQL;
     }
 
-    /** The microsecond at which the server started names it whatever the URL is, and any role may ask. */
     @Override
     String server(Connection connection) throws SQLException {
-        return Sql.list(
-                        connection,
-                        "SELECT CAST(EXTRACT(EPOCH FROM pg_postmaster_start_time()) AS TEXT)",
-                        row -> row.getString(1))
-                .get(0);
+        return PostgresServer.nameOf(connection);
     }
 }

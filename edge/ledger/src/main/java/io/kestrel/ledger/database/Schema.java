@@ -65,6 +65,10 @@ public enum Schema {
                 .toList();
     }
 
+    List<String> tables() {
+        return steps().stream().map(Step::table).distinct().toList();
+    }
+
     /** Runs only the steps that are missing, so a database that has them all needs no right to create or alter. */
     void complete(Connection connection, Database database) throws SQLException {
         database.begin(connection);

@@ -3,7 +3,6 @@ package io.kestrel.ledger.database;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.platform.real.disk.PrivateFiles;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -33,28 +32,24 @@ public final class SqliteDatabase extends Database {
     /** More than the largest transaction writes to the write-ahead log. It is cut back to this. */
     private static final long USUAL_LOG_BYTES = 32 << 20;
 
-    private final String url;
     private final Path file;
     private final boolean leftOver;
     private final List<Connection> connections = new ArrayList<>();
     private @Nullable Object inode;
     private long bytes;
 
-    SqliteDatabase(String url) {
-        this(url, false);
+    SqliteDatabase(Path file) {
+        this(file, false);
     }
 
-    private SqliteDatabase(String url, boolean leftOver) {
+    private SqliteDatabase(Path file, boolean leftOver) {
+        this.file = file;
         this.leftOver = leftOver;
-        this.url = url;
-        String name = url.substring(PREFIX.length()).split("\\?", -1)[0];
-        this.file = Path.of(name.startsWith("file:") ? URI.create(name).getSchemeSpecificPart() : name)
-                .toAbsolutePath();
     }
 
     /** One of the {@link RetiredFiles}, which stays where it is whatever is wrong with it. */
     static SqliteDatabase leftOver(Path file) {
-        return new SqliteDatabase(PREFIX + file.toUri(), true);
+        return new SqliteDatabase(file, true);
     }
 
     static Path defaultFile(NodeConfig ledger) {
@@ -88,7 +83,7 @@ public final class SqliteDatabase extends Database {
         } catch (IOException e) {
             throw new SQLException("cannot create " + file + ": " + e, e);
         }
-        Connection connection = open(url, Map.of());
+        Connection connection = open(PREFIX + file.toUri(), Map.of());
         connections.add(connection);
         try {
             configure(

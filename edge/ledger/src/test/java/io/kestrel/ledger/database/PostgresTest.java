@@ -1,5 +1,6 @@
 package io.kestrel.ledger.database;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -176,6 +177,76 @@ class PostgresTest extends PostgresContract {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"fsync", "full_page_writes"})
+    @Timeout(60)
+    void aServerStopsBeingACopyWhileItWouldNotOutlastAPowerCut(String setting) throws SQLException {
+        try (Poster poster = poster(CLUSTER, 31)) {
+            stepUntil(poster, 31);
+            administer("postgres", "ALTER SYSTEM SET " + setting + " = off", "DO 'BEGIN PERFORM pg_reload_conf(); END'");
+            try {
+                while (poster.step().held()) {}
+
+                assertThat(poster.step().trouble()).contains("cannot count as a copy", setting + " off");
+            } finally {
+                administer("postgres", "ALTER SYSTEM RESET " + setting, "DO 'BEGIN PERFORM pg_reload_conf(); END'");
+            }
+            while (!poster.step().held()) {}
+        }
+        assertThat(audit()).isEqualTo(whole(31));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE marks SET UNLOGGED",
+                "ALTER TABLE marks RENAME TO hidden; CREATE VIEW marks AS TABLE hidden",
+                """
+                ALTER TABLE marks RENAME TO marks_1; ALTER TABLE marks_1 SET UNLOGGED;
+                CREATE TABLE marks (LIKE marks_1 INCLUDING ALL) PARTITION BY LIST (oms_group);
+                ALTER TABLE marks ATTACH PARTITION marks_1 DEFAULT"""
+            })
+    void aTableThatACrashCouldEmptyIsNoCopy(String change) throws SQLException {
+        try (Poster poster = poster(CLUSTER, 31)) {
+            stepUntil(poster, 31);
+            execute(change);
+
+            Poster.Progress progress = poster.step();
+
+            assertThat(progress.held()).isFalse();
+            assertThat(progress.trouble()).contains("must be ordinary tables", ": marks");
+        }
+    }
+
+    @Test
+    void norAreTemporaryTables() {
+        var temporary = new Tables(Database.at(url() + "&currentSchema=pg_temp"), CLUSTER);
+        try (Poster poster = new Poster(temporary, new GeneratedBus(31, 0), NOBODY, TRADES)) {
+            assertThat(poster.step().trouble()).contains("must be ordinary tables", "trades");
+        }
+    }
+
+    @Test
+    void eachOfSeveralHostsHasItsOwnLineInThePasswordFileAndItsOwnError() throws Exception {
+        administer("postgres", "CREATE ROLE guarded LOGIN PASSWORD 'hunter2'");
+        Path rules = home.resolve("pg_hba.conf");
+        Files.writeString(rules, "host all guarded 127.0.0.1/32 scram-sha-256\n" + Files.readString(rules));
+        control("restart");
+        String absent = "127.0.0.1:" + PortBlock.onePort();
+        Database both = Database.at(url(port, "postgres", "guarded").replace("/postgres?", "," + absent + "/postgres?"));
+        Path passwords = Files.writeString(folder.resolve("pgpass"), "");
+        System.setProperty("org.postgresql.pgpassfile", passwords.toString());
+        try {
+            assertThatThrownBy(both::connect).hasMessageContainingAll("no password", absent + " refused");
+
+            Files.writeString(passwords, "127.0.0.1:" + port + ":postgres:guarded:hunter2\n");
+            Files.setPosixFilePermissions(passwords, PosixFilePermissions.fromString("rw-------"));
+            both.connect().close();
+        } finally {
+            System.clearProperty("org.postgresql.pgpassfile");
+        }
+    }
+
     @Test
     void aRoleWithOnlyTheDocumentedRightsPostsAndSaysWhatItCannotDo() throws SQLException {
         administer("postgres", "CREATE DATABASE hardened", "CREATE ROLE junior LOGIN");
@@ -185,6 +256,7 @@ class PostgresTest extends PostgresContract {
                 "GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA public TO junior",
                 "REVOKE TEMPORARY ON DATABASE hardened FROM PUBLIC",
                 "REVOKE ALL ON ALL TABLES IN SCHEMA pg_catalog, information_schema FROM PUBLIC",
+                "GRANT SELECT ON pg_class TO junior",
                 "REVOKE ALL ON FUNCTION pg_terminate_backend, set_config, current_setting(text) FROM PUBLIC");
         var asJunior = new Tables(Database.at(url(port, "hardened", "junior")), CLUSTER);
         try (Poster poster = new Poster(asJunior, new GeneratedBus(10, 0), NOBODY, TRADES)) {
@@ -222,6 +294,9 @@ class PostgresTest extends PostgresContract {
         try (Poster poster = new Poster(both, new GeneratedBus(31, 0), NOBODY, TRADES)) {
             assertThat(poster.step().trouble()).isEmpty();
             stepUntil(poster, 31);
+            try (Connection any = Database.at(url(standbyPort, "postgres", "ledger") + "&targetServerType=any").connect()) {
+                assertThatThrownBy(() -> PostgresServer.nameOf(any)).hasMessageContaining("its server is a standby");
+            }
         } finally {
             control("stop", standby, standbyPort);
             IoUtil.delete(standby.toFile(), false);

@@ -1,5 +1,8 @@
 package io.kestrel.cli.process;
 
+import io.kestrel.operations.process.DataDisks;
+import io.kestrel.ledger.database.SqliteFile;
+import java.io.Closeable;
 import io.kestrel.client.Connections;
 import io.kestrel.client.RevokedKeys;
 import io.kestrel.config.NodeConfig;
@@ -23,15 +26,17 @@ final class KeeperProcess {
                 Cluster filed = start.cluster().reopen()) {
             new KeeperFolder(start.node()).requireNeeded(filed.config().sites());
             NodeConfig ledger = Keeper.ledgerAmong(start.config().sites().waiting());
+            DataDisks.requireFit(filed.file(), ledger);
             new SiteFolders(filed).prepare(ledger);
             keep(start, disk, ledger);
         }
     }
 
-    @SuppressWarnings("try") // The ledger's folder is only held, against the ledger itself.
+    @SuppressWarnings("try") // The ledger's folder and database are only held, against the ledgers.
     private static void keep(NodeStart start, FileDisk disk, NodeConfig ledger) throws IOException {
         EventLoop loop = start.loop();
         try (FileDisk folder = FileDisk.lock(ledger.dataDir());
+                Closeable database = SqliteFile.claim(ledger);
                 Connections connections =
                         new Connections(start.key(), start.cluster().secrets().nodeTls(start.node()))) {
             RevokedKeys revoked = start.followRevocations();

@@ -1,5 +1,7 @@
 package io.kestrel.cli.process;
 
+import io.kestrel.ledger.database.SqliteFile;
+import java.io.Closeable;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Connections;
 import io.kestrel.client.RevokedKeys;
@@ -18,11 +20,12 @@ final class LedgerProcess {
     private LedgerProcess() {}
 
     /** {@code isLeaving} says that a switchover is taking the venue from this ledger's site. */
-    @SuppressWarnings("try") // The folder is only held, against the keeper of its site.
+    @SuppressWarnings("try") // The folder and the database are only held, against the site's keeper and other ledgers.
     static void run(NodeStart start, boolean isLeaving) throws IOException {
         Cluster cluster = start.cluster();
         EventLoop loop = start.loop();
         try (FileDisk folder = FileDisk.lock(start.node().dataDir());
+                Closeable database = SqliteFile.claim(start.node());
                 Connections connections =
                         new Connections(start.key(), cluster.secrets().nodeTls(start.node()));
                 Bus bus = cluster.busOver(connections)) {

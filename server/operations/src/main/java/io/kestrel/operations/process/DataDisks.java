@@ -1,5 +1,7 @@
 package io.kestrel.operations.process;
 
+import io.kestrel.ledger.database.SqliteFile;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.config.Hosting;
@@ -10,7 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 
-/** Refuses a data folder whose file system cannot keep what a node promises, before anything is written to it. */
+/** Refuses a data folder, database or archive whose file system cannot keep what a node promises, before anything is written to it. */
 public final class DataDisks {
     private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs", "devtmpfs", "rootfs");
     private static final String THROWAWAY = ".throwaway";
@@ -23,22 +25,23 @@ public final class DataDisks {
     }
 
     public static void requireFit(Path clusterFile, NodeConfig node) throws IOException {
-        if (node.group().equals(NodeConfig.GATEWAY)
-                || node.isService()
-                || !node.jdbcUrl().isEmpty()) {
+        if (node.group().equals(NodeConfig.GATEWAY) || node.isService()) {
             return;
         }
-        Path folder = node.dataDir().toAbsolutePath();
-        while (!Files.exists(folder)) {
-            folder = requireNonNull(folder.getParent());
-        }
-        String type = Files.getFileStore(folder).type();
-        if (IN_MEMORY.contains(type) && !Files.exists(clusterFile.resolveSibling(THROWAWAY))) {
-            throw new IllegalArgumentException(node.name() + "'s data folder " + node.dataDir() + " is on " + type
-                    + ", which a reboot empties; put it on a disk");
+        // Whatever its database is, a ledger keeps its copy of the requests here.
+        requireLasting(clusterFile, node.name() + "'s data folder", node.dataDir());
+        if (node.group().equals(NodeConfig.LEDGER)) {
+            Optional<Path> database = SqliteFile.of(node);
+            if (database.isPresent()) {
+                String origin = node.jdbcUrl().isEmpty() ? "'s database" : "'s jdbc_url";
+                requireLasting(clusterFile, node.name() + origin, database.get());
+            }
+            if (node.archive().isPresent()) {
+                requireLasting(clusterFile, node.name() + "'s archive_dir", node.archive().get().dir());
+            }
         }
         if (node.isReplica() || node.isKeeper()) {
-            FileDisk.requireDirectIo(folder);
+            FileDisk.requireDirectIo(nearestExisting(node.dataDir()));
             // A witness that outlived a power cut, or was copied with its disk, would vouch for a disk that is old.
             Path witnesses = node.hosting().witnessDir();
             if (!witnesses.equals(Hosting.PLAIN.witnessDir())
@@ -48,5 +51,21 @@ public final class DataDisks {
                         + " must be an existing folder on tmpfs, which a reboot empties");
             }
         }
+    }
+
+    private static void requireLasting(Path clusterFile, String what, Path path) throws IOException {
+        String type = Files.getFileStore(nearestExisting(path)).type();
+        if (IN_MEMORY.contains(type) && !Files.exists(clusterFile.resolveSibling(THROWAWAY))) {
+            throw new IllegalArgumentException(
+                    what + " " + path + " is on " + type + ", which a reboot empties; put it on a disk");
+        }
+    }
+
+    private static Path nearestExisting(Path path) {
+        Path nearest = path.toAbsolutePath();
+        while (!Files.exists(nearest)) {
+            nearest = requireNonNull(nearest.getParent());
+        }
+        return nearest;
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.platform.real.disk;
 
+import java.util.Optional;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -46,20 +47,33 @@ public final class FileDisk implements Disk, Closeable {
         Path path = folder.toAbsolutePath();
         createDurably(path);
         PrivateFiles.folder(path);
-        FileChannel lock = FileChannel.open(PrivateFiles.file(path.resolve(LOCK_FILE)), WRITE);
+        FileChannel lock = tryLock(path.resolve(LOCK_FILE))
+                .orElseThrow(() -> new IOException("the data folder " + path + " is in use by another process"));
+        try {
+            return new FileDisk(path, lock, blockBytesOf(path));
+        } catch (IOException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    /** Locks a file, creating it if it is missing, until the result is closed. Empty if another process keeps it. */
+    public static Optional<FileChannel> tryLock(Path file) throws IOException {
+        FileChannel lock = FileChannel.open(PrivateFiles.file(file), WRITE);
         try {
             for (long startNs = System.nanoTime(); lock.tryLock() == null; LockSupport.parkNanos(LOCK_RETRY_NS)) {
                 if (System.nanoTime() - startNs > LOCK_WAIT_NS) {
-                    throw new IOException("the data folder " + path + " is in use by another process");
+                    lock.close();
+                    return Optional.empty();
                 }
             }
-            return new FileDisk(path, lock, blockBytesOf(path));
+            return Optional.of(lock);
         } catch (IOException e) {
             lock.close();
             throw e;
         } catch (OverlappingFileLockException e) {
             lock.close();
-            throw new IOException("the data folder " + path + " is already in use by this process", e);
+            throw new IOException(file + " is already in use by this process", e);
         }
     }
 
