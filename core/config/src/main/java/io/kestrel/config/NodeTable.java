@@ -148,6 +148,7 @@ final class NodeTable {
     }
 
     private static String pathLine(String key, Path path, Path home) {
-        return ClusterFile.line(key, (path.startsWith(home) ? home.relativize(path) : path).toString());
+        String text = (path.startsWith(home) ? home.relativize(path) : path).toString();
+        return ClusterFile.line(key, text.matches("(?s)~.*|[^/]*:.*") ? "./" + text : text);
     }
 }

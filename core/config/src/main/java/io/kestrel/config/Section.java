@@ -81,10 +81,11 @@ final class Section {
     /** A path, relative to the file's folder unless it is absolute. */
     Path path(String key, String fallback) {
         String text = text(key, fallback);
-        if (text.isEmpty() || text.indexOf(0) >= 0) {
-            throw error(key, "must be a path");
+        try {
+            return file.resolveSibling(LocalPath.parse(text)).normalize();
+        } catch (IllegalArgumentException e) {
+            throw error(key, String.valueOf(e.getMessage()));
         }
-        return file.resolveSibling(text).normalize();
     }
 
     Optional<Section> section(String key) {

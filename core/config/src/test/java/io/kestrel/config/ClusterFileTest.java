@@ -127,6 +127,7 @@ class ClusterFileTest {
             :7002                | :7000                 | :17: address: oms-1-a already listens
             :7002                | :70000                | :17: address: must be HOST:PORT
             :7002"               | :7002" ~data_dir="."    | :18: data_dir: must be apart from this file
+            :7002"               | :7002" ~data_dir="s3://b" | :18: data_dir: must be a path on this machine, not a URL
             :7002"               | :7002" ~data_dir="data" | :18: data_dir: overlaps that of oms-1-a
             :7002"               | :7002" ~archive_dir="a" | :18: archive_dir: only a ledger has an archive
             :7002"               | :7002" ~archive_after_days=1 | :18: archive_after_days: needs an archive_dir

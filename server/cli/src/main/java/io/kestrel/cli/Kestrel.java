@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import io.kestrel.config.LocalPath;
+import java.nio.file.Path;
 import io.kestrel.cli.access.BundleCommand;
 import io.kestrel.cli.access.CertifyCommand;
 import io.kestrel.cli.access.KeyCommands;
@@ -199,7 +201,16 @@ public final class Kestrel {
         (named.isEmpty() || args[0].equals("help") ? all : named).forEach(line::addSubcommand);
         return line.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .registerConverter(Path.class, Kestrel::pathOf)
                 .setExecutionExceptionHandler((failure, failed, parsed) -> report(failure, failed.getErr()));
+    }
+
+    private static Path pathOf(String text) {
+        try {
+            return LocalPath.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.TypeConversionException(e.getMessage());
+        }
     }
 
     private static int report(Exception failure, PrintWriter err) {

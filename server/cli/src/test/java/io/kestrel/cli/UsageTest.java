@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.status.StatusCommand;
@@ -30,6 +31,32 @@ class UsageTest {
                 .hasSizeGreaterThan(30)
                 .allSatisfy(command ->
                         assertThat(command.getUsageMessage()).contains("kestrel " + command.getCommandName()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s3://bucket/monday", "file:/srv/x", "me@host:backups", "host:/backups", "~/backups", ""})
+    void noOptionTakesAnotherPlaceForALocalPath(String place) {
+        List<List<String>> uses = new ArrayList<>(List.of(List.of("check-backup", place)));
+        Kestrel.commandLine().getSubcommands().forEach((name, command) -> command.getCommandSpec().options().stream()
+                .filter(option -> option.type() == Path.class)
+                .forEach(option -> uses.add(List.of(name, option.longestName(), place))));
+
+        assertThat(uses).contains(List.of("backup", "--to", place)).allSatisfy(use -> {
+            String[] words = use.toArray(String[]::new);
+            assertThatThrownBy(() -> Kestrel.commandLine(words).parseArgs(words))
+                    .hasMessageContainingAll("Invalid value", "must be");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"./s3:/bucket", "2027-01-10T04:00:00", "/srv/a:b", "backups/a:b", "a~"})
+    void aLocalNameMayHaveAColon(String name) {
+        Path parsed = Kestrel.commandLine("backup")
+                .parseArgs("backup", "--to", name)
+                .subcommand()
+                .matchedOptionValue("--to", dir);
+
+        assertThat(parsed).isEqualTo(Path.of(name));
     }
 
     @Test
