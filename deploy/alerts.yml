@@ -2,9 +2,25 @@
 groups:
   - name: kestrel
     rules:
-      # A group whose members are all down has no series, so this one remembers it for as long as the job is scraped.
+      # A node that is down has no series, so these two remember its group. A venue can do without feeds and APIs,
+      # and they are forgotten when they leave the targets. The other groups last for as long as the job is scraped.
+      - record: kestrel:service_known
+        expr: >
+          max by (job, instance, group) (kestrel_healthy{group=~"feed|api"} * 0 + 1)
+          or on (job, instance) (max by (job, instance, group) (last_over_time(kestrel:service_known[1d]))
+            and on (job, instance) up unless on (job, instance) kestrel_healthy)
+
       - record: kestrel:group_known
-        expr: max by (job, group) (kestrel_healthy * 0 + 1 or last_over_time(kestrel:group_known[1d])) and on (job) up
+        expr: >
+          max by (job, group) (kestrel:service_known or kestrel_healthy * 0 + 1
+            or last_over_time(kestrel:group_known{group!~"feed|api"}[1d])) and on (job) up
+
+      - alert: KestrelLabelsClash
+        expr: count by (job) (kestrel_healthy{exported_group!=""} or kestrel_healthy{exported_node!=""})
+        labels: {severity: critical}
+        annotations:
+          summary: 'A target label named group or node hides the one that Kestrel gives'
+          runbook: 'Set `honor_labels: true` in the scrape job. Until then, no alert tells that a whole group is down.'
 
       - alert: KestrelNodeDown
         expr: up{job="kestrel"} == 0

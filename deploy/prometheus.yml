@@ -1,4 +1,4 @@
-# A scrape job for a cluster that uses TLS. For a local one without, keep only job_name and the targets.
+# A scrape job for a cluster that uses TLS. For a local one without, keep only job_name, honor_labels and the targets.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -7,6 +7,7 @@ rule_files: [alerts.yml]
 
 scrape_configs:
   - job_name: kestrel
+    honor_labels: true                # the alerts need the nodes' own group and node, whatever labels the targets have
     scheme: https
     tls_config:
       ca_file: authority.pem          # from the cluster's secrets

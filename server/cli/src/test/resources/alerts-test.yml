@@ -41,6 +41,35 @@ tests:
           - {labels: '{alertname="KestrelNoLeader", group="oms-1"}', value: 1}
           - {labels: '{alertname="KestrelNoneServing", group="gateway"}', value: 1}
 
+  - name: an API that is down, and a feed that has been removed
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel", instance="a"}', values: 1 1 0+0x1500}
+      - {series: 'kestrel_healthy{job="kestrel", instance="a", group="api"}', values: 1 1 stale}
+      - {series: 'up{job="kestrel", instance="b"}', values: 1 1 0 0 stale}
+      - {series: 'kestrel_healthy{job="kestrel", instance="b", group="feed"}', values: 1 1 stale}
+    promql_expr_test:
+      - expr: count by (group) (ALERTS{alertstate="firing", alertname="KestrelNoneServing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{group="api"}', value: 1}
+          - {labels: '{group="feed"}', value: 1}
+      - expr: count by (group) (ALERTS{alertstate="firing", alertname="KestrelNoneServing"})
+        eval_time: 25h
+        exp_samples:
+          - {labels: '{group="api"}', value: 1}
+
+  - name: a target label that hides the group
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel", instance="a", group="production"}', values: 1+0x9}
+      - {series: 'kestrel_healthy{job="kestrel", instance="a", group="production", exported_group="oms-1"}', values: 1+0x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="KestrelLabelsClash"}', value: 1}
+
   - name: a scrape that never worked
     interval: 1m
     input_series:
