@@ -1,13 +1,13 @@
 package io.kestrel.ledger;
 
-import io.kestrel.ledger.database.SqliteFile;
-import java.util.Optional;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Archive;
+import io.kestrel.ledger.database.SqliteFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** Finds the archives that would make one copy out of two, as far as this host can see them. */
 final class SharedArchives {
@@ -41,7 +41,10 @@ final class SharedArchives {
     private static boolean shareTheirDatabasesDevice(NodeConfig one, NodeConfig other) throws IOException {
         Optional<Path> ours = SqliteFile.folderOf(one);
         Optional<Path> theirs = SqliteFile.folderOf(other);
-        return ours.isPresent() && theirs.isPresent() && shareADevice(ours.get(), theirs.get()) && !haveOneDataDir(one, other);
+        return ours.isPresent()
+                && theirs.isPresent()
+                && shareADevice(ours.get(), theirs.get())
+                && !haveOneDataDir(one, other);
     }
 
     /** One data_dir in two ledgers' entries is a path on two hosts. */

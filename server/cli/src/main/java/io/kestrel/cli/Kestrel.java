@@ -1,7 +1,5 @@
 package io.kestrel.cli;
 
-import io.kestrel.config.LocalPath;
-import java.nio.file.Path;
 import io.kestrel.cli.access.BundleCommand;
 import io.kestrel.cli.access.CertifyCommand;
 import io.kestrel.cli.access.KeyCommands;
@@ -41,12 +39,14 @@ import io.kestrel.cli.venue.MarketCommands;
 import io.kestrel.cli.venue.TradingCommands;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RangeUnavailableException;
+import io.kestrel.config.LocalPath;
 import io.kestrel.options.FurtherCommands;
 import io.kestrel.requests.NotRecordedException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

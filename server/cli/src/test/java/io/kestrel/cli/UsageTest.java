@@ -1,7 +1,7 @@
 package io.kestrel.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.status.StatusCommand;
 import io.kestrel.operations.Cluster;
@@ -37,9 +37,11 @@ class UsageTest {
     @ValueSource(strings = {"s3://bucket/monday", "file:/srv/x", "me@host:backups", "host:/backups", "~/backups", ""})
     void noOptionTakesAnotherPlaceForALocalPath(String place) {
         List<List<String>> uses = new ArrayList<>(List.of(List.of("check-backup", place)));
-        Kestrel.commandLine().getSubcommands().forEach((name, command) -> command.getCommandSpec().options().stream()
-                .filter(option -> option.type() == Path.class)
-                .forEach(option -> uses.add(List.of(name, option.longestName(), place))));
+        Kestrel.commandLine()
+                .getSubcommands()
+                .forEach((name, command) -> command.getCommandSpec().options().stream()
+                        .filter(option -> option.type() == Path.class)
+                        .forEach(option -> uses.add(List.of(name, option.longestName(), place))));
 
         assertThat(uses).contains(List.of("backup", "--to", place)).allSatisfy(use -> {
             String[] words = use.toArray(String[]::new);

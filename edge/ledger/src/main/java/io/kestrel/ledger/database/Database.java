@@ -34,8 +34,8 @@ public abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
         if (jdbcUrl.startsWith(PostgresDatabase.PREFIX)) {
             return new PostgresDatabase(jdbcUrl);
         }
-        throw new IllegalArgumentException("a ledger's jdbc_url must start with " + SqliteDatabase.PREFIX + " or "
-                + PostgresDatabase.PREFIX);
+        throw new IllegalArgumentException(
+                "a ledger's jdbc_url must start with " + SqliteDatabase.PREFIX + " or " + PostgresDatabase.PREFIX);
     }
 
     public Archive archive() {

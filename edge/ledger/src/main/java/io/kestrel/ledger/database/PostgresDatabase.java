@@ -1,13 +1,13 @@
 package io.kestrel.ledger.database;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.postgresql.core.BaseConnection;
 
 /**
@@ -114,7 +114,8 @@ final class PostgresDatabase extends Database {
             return open(url, DRIVER_DEFAULTS);
         }
         List<String> errors = new ArrayList<>();
-        for (String each : Stream.concat(Stream.of(host), Stream.of(several.group(1).split(",")))
+        for (String each : Stream.concat(
+                        Stream.of(host), Stream.of(several.group(1).split(",")))
                 .filter(each -> !each.isEmpty())
                 .map(each -> each.matches(".*:\\d+") ? each : each + ":" + DEFAULT_PORT)
                 .distinct()

@@ -19,8 +19,7 @@ final class PostgresServer {
             SELECT string_agg(relname, ', ' ORDER BY relname) FROM pg_class
             WHERE (relpersistence <> 'p' OR relkind NOT IN ('r', 'p')) AND oid = ANY (ARRAY(
                 SELECT COALESCE(relid, to_regclass(name)) FROM unnest(ARRAY['%s']) name
-                LEFT JOIN LATERAL pg_partition_tree(to_regclass(name)) ON true))""".formatted(
-                    String.join("', '", Schema.POSTGRESQL.tables()));
+                LEFT JOIN LATERAL pg_partition_tree(to_regclass(name)) ON true))""".formatted(String.join("', '", Schema.POSTGRESQL.tables()));
 
     /** One round trip. The microsecond at which the server started names it whatever the URL is, and any role may ask. */
     private static final String QUESTIONS = "SHOW " + String.join("; SHOW ", SETTINGS) + "; " + UNSAFE_TABLES

@@ -50,8 +50,9 @@ public final class SqliteFile {
         Files.createDirectories(requireNonNull(file.getParent()));
         // A lock on the file itself would end whenever SQLite closed it.
         return FileDisk.tryLock(file.resolveSibling(file.getFileName() + ".lock"))
-                .orElseThrow(() -> new IllegalArgumentException(database + " is in use by another ledger, and one file is"
-                        + " one copy. Leave it to that one, and change or remove this ledger's jdbc_url"));
+                .orElseThrow(
+                        () -> new IllegalArgumentException(database + " is in use by another ledger, and one file is"
+                                + " one copy. Leave it to that one, and change or remove this ledger's jdbc_url"));
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.kestrel.ledger.database;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -13,6 +12,7 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -183,7 +183,8 @@ class PostgresTest extends PostgresContract {
     void aServerStopsBeingACopyWhileItWouldNotOutlastAPowerCut(String setting) throws SQLException {
         try (Poster poster = poster(CLUSTER, 31)) {
             stepUntil(poster, 31);
-            administer("postgres", "ALTER SYSTEM SET " + setting + " = off", "DO 'BEGIN PERFORM pg_reload_conf(); END'");
+            administer(
+                    "postgres", "ALTER SYSTEM SET " + setting + " = off", "DO 'BEGIN PERFORM pg_reload_conf(); END'");
             try {
                 while (poster.step().held()) {}
 
@@ -233,7 +234,8 @@ class PostgresTest extends PostgresContract {
         Files.writeString(rules, "host all guarded 127.0.0.1/32 scram-sha-256\n" + Files.readString(rules));
         control("restart");
         String absent = "127.0.0.1:" + PortBlock.onePort();
-        Database both = Database.at(url(port, "postgres", "guarded").replace("/postgres?", "," + absent + "/postgres?"));
+        Database both =
+                Database.at(url(port, "postgres", "guarded").replace("/postgres?", "," + absent + "/postgres?"));
         Path passwords = Files.writeString(folder.resolve("pgpass"), "");
         System.setProperty("org.postgresql.pgpassfile", passwords.toString());
         try {
@@ -294,7 +296,8 @@ class PostgresTest extends PostgresContract {
         try (Poster poster = new Poster(both, new GeneratedBus(31, 0), NOBODY, TRADES)) {
             assertThat(poster.step().trouble()).isEmpty();
             stepUntil(poster, 31);
-            try (Connection any = Database.at(url(standbyPort, "postgres", "ledger") + "&targetServerType=any").connect()) {
+            try (Connection any = Database.at(url(standbyPort, "postgres", "ledger") + "&targetServerType=any")
+                    .connect()) {
                 assertThatThrownBy(() -> PostgresServer.nameOf(any)).hasMessageContaining("its server is a standby");
             }
         } finally {

@@ -1,19 +1,19 @@
 package io.kestrel.cli.process;
 
-import io.kestrel.operations.process.DataDisks;
-import io.kestrel.ledger.database.SqliteFile;
-import java.io.Closeable;
 import io.kestrel.client.Connections;
 import io.kestrel.client.RevokedKeys;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.RowsDesk;
+import io.kestrel.ledger.database.SqliteFile;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.process.DataDisks;
 import io.kestrel.operations.recovery.SiteFolders;
 import io.kestrel.operations.standby.Keeper;
 import io.kestrel.operations.standby.KeeperFolder;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.disk.FileDisk;
 import io.kestrel.protocol.metrics.Metric;
+import java.io.Closeable;
 import java.io.IOException;
 
 /** Runs a standby site's keeper. */

@@ -1,17 +1,17 @@
 package io.kestrel.cli.process;
 
-import io.kestrel.ledger.database.SqliteFile;
-import java.io.Closeable;
 import io.kestrel.client.Bus;
 import io.kestrel.client.Connections;
 import io.kestrel.client.RevokedKeys;
 import io.kestrel.config.Sites;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.database.SqliteFile;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.site.FarLedgerWatch;
 import io.kestrel.operations.site.RecordHandover;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.disk.FileDisk;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.function.ToLongFunction;
 

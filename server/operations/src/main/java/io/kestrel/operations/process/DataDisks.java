@@ -1,15 +1,15 @@
 package io.kestrel.operations.process;
 
-import io.kestrel.ledger.database.SqliteFile;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.config.Hosting;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.ledger.database.SqliteFile;
 import io.kestrel.platform.real.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Set;
 
 /** Refuses a data folder, database or archive whose file system cannot keep what a node promises, before anything is written to it. */
@@ -37,7 +37,10 @@ public final class DataDisks {
                 requireLasting(clusterFile, node.name() + origin, database.get());
             }
             if (node.archive().isPresent()) {
-                requireLasting(clusterFile, node.name() + "'s archive_dir", node.archive().get().dir());
+                requireLasting(
+                        clusterFile,
+                        node.name() + "'s archive_dir",
+                        node.archive().get().dir());
             }
         }
         if (node.isReplica() || node.isKeeper()) {

@@ -52,7 +52,8 @@ public final class Jvm {
                 "-Xms" + Math.min(node.heapMib(), 384) + "m",
                 "-Xmx" + node.heapMib() + "m",
                 "-Xmn" + Math.min(node.heapMib() / 4, node.group().equals(NodeConfig.GATEWAY) ? 16 : 128) + "m",
-                "-XX:+UseG1GC",
+                // This selects G1 on any host, and unlike -XX:+UseG1GC it gives way to a collector that the user names.
+                "-XX:+AlwaysActAsServerClassMachine",
                 // The collection that ends a warm-up must not stop a node that is in its group.
                 "-XX:+ExplicitGCInvokesConcurrent",
                 "-XX:-ClassUnloadingWithConcurrentMark",

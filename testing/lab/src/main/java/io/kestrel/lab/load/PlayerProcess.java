@@ -44,6 +44,11 @@ final class PlayerProcess implements AutoCloseable {
                 "-Xmn" + youngMib + "m",
                 "-Xms" + (youngMib + ((rows * TAPE_BYTES_PER_ROW) >> 20) + 64) + "m",
                 "-Xmx" + ((rows * HEAP_BYTES_PER_ROW + LEAST_HEAP_BYTES) >> 20) + "m",
+                // Java refuses two collectors, and JDK_JAVA_OPTIONS may name one for the nodes.
+                "-XX:-UseSerialGC",
+                "-XX:-UseG1GC",
+                "-XX:-UseZGC",
+                "-XX:-UseShenandoahGC",
                 "-XX:+UseParallelGC",
                 "-XX:SurvivorRatio=30",
                 "-XX:-UseAdaptiveSizePolicy",
