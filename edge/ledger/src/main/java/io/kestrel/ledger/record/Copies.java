@@ -52,11 +52,25 @@ public final class Copies implements RecordSource {
         if (gaps.isEmpty()) {
             return new Piece.End(lastId, String.join("; ", failures));
         }
+        Gap shortest = shortestOf(gaps);
+        return new Piece.Missing(shortest, String.join("; ", failures), inAll.contains(shortest));
+    }
+
+    /**
+     * Of those that end first, the one that starts last, since only a copy that has every row can say what follows them. A copy that
+     * could not prove a restore's gap overrules one that took it for proved.
+     */
+    private static Gap shortestOf(List<Gap> gaps) {
         Gap shortest = Collections.min(
                 gaps,
                 Comparator.comparingLong((Gap gap) -> gap.to().id())
-                        .thenComparing(gap -> gap.cause() != Gap.Cause.UNPROVED)
+                        .thenComparingLong(gap -> -gap.from().id())
+                        .thenComparing(gap -> !gap.cause().isRestore())
                         .thenComparing(Gap::cause));
-        return new Piece.Missing(shortest, String.join("; ", failures), inAll.contains(shortest));
+        boolean unproved = shortest.cause().isRestore()
+                && gaps.stream()
+                        .anyMatch(gap -> gap.cause() == Gap.Cause.UNPROVED
+                                && gap.to().id() == shortest.to().id());
+        return unproved ? new Gap(shortest.from(), shortest.to(), Gap.Cause.UNPROVED) : shortest;
     }
 }

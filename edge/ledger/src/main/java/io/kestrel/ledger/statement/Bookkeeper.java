@@ -1,8 +1,13 @@
 package io.kestrel.ledger.statement;
 
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.ledger.record.CountedRecord;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
+import io.kestrel.ledger.record.RecordedCutoff;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
@@ -29,11 +34,15 @@ public final class Bookkeeper {
     private final List<Path> folders;
     private final int group;
     private final int volumeEvents;
-    private final RecordSource record;
+    private final RecordSource rows;
     private final DaybookVolumes shelf;
     private final Set<Absence> absences = new LinkedHashSet<>();
 
     private @Nullable Scribe scribe;
+    private @Nullable CountedRecord counted;
+
+    /** The generation whose cutoff, if it has one, had been posted when {@link #counted} was made. Zero has the next step make it again. */
+    private int countedGeneration;
 
     /** Volumes beyond these are to be taken back. */
     private int lastSoundVolume = Integer.MAX_VALUE;
@@ -46,11 +55,11 @@ public final class Bookkeeper {
     private boolean idle;
 
     /** New volumes go to the first folder, and have so many events at most. A second folder is the archive. */
-    public Bookkeeper(List<Path> folders, int group, int volumeEvents, RecordSource record) {
+    public Bookkeeper(List<Path> folders, int group, int volumeEvents, RecordSource rows) {
         this.folders = folders;
         this.group = group;
         this.volumeEvents = volumeEvents;
-        this.record = record;
+        this.rows = rows;
         shelf = new DaybookVolumes(folders, group);
     }
 
@@ -60,7 +69,8 @@ public final class Bookkeeper {
 
     /** Has the next step compare the daybook with the record again, if rows have turned up that it passed over. */
     public void checkGaps() {
-        if (absences.stream().anyMatch(gap -> gap.isFilledIn(record))) {
+        readCutoffs();
+        if (absences.stream().anyMatch(gap -> gap.isFilledIn(record()))) {
             startOver();
         }
     }
@@ -91,6 +101,10 @@ public final class Bookkeeper {
     }
 
     private void follow(int omsGroups) throws IOException {
+        if (countedGeneration != CountedRecord.newestGeneration(rows)) {
+            readCutoffs();
+        }
+        RecordSource record = record();
         List<Long> ids = new ArrayList<>();
         IntStream.rangeClosed(1, omsGroups).forEach(each -> ids.add(record.lastId(Streams.trades(each))));
         IntStream.rangeClosed(1, omsGroups).forEach(each -> ids.add(record.lastId(Streams.changes(each))));
@@ -122,6 +136,22 @@ public final class Bookkeeper {
         idle = ids.equals(before);
     }
 
+    /** Its ledger may get an older cutoff at any time. Until the next check finds that, readers who have it refuse the daybook. */
+    private void readCutoffs() {
+        int generation = CountedRecord.newestGeneration(rows);
+        boolean posted = generation == 1 || RecordedCutoff.isPastIn(rows, generation);
+        CountedRecord now = CountedRecord.forStatements(rows);
+        if (counted != null && !counted.hidden().equals(now.hidden())) {
+            startOver();
+        }
+        counted = now;
+        countedGeneration = posted ? generation : 0;
+    }
+
+    private CountedRecord record() {
+        return requireNonNull(counted);
+    }
+
     /** Returns false if a change has come before trades that were taken to precede it. */
     private boolean extendOutlines(Scribe writing, List<Long> ids) {
         for (Outline outline : writing.outlines) {
@@ -135,6 +165,7 @@ public final class Bookkeeper {
                         startOver();
                         return false;
                     }
+                    shelf.show(List.copyOf(absences));
                 }
             }
         }
@@ -149,6 +180,7 @@ public final class Bookkeeper {
 
     /** Goes on from the last volume that fits the record. Null while the record is too short or too damaged to tell. */
     private @Nullable Scribe load(int omsGroups) throws IOException {
+        CountedRecord record = record();
         Volumes volumes = Volumes.in(folders, group);
         Volume.Notes notes = null;
         int number = Math.min(volumes.size(), lastSoundVolume);
@@ -156,6 +188,9 @@ public final class Bookkeeper {
             Volume.Summary volume = volumes.summary(number);
             if (volume.resumable() && volume.end().seenTradeId() <= lastSoundTradeId) {
                 Volume.Notes found = volumes.notes(number);
+                if (!found.holdFor(record.hidden())) {
+                    continue;
+                }
                 Optional<Position> change =
                         record.positionAt(Streams.changes(group), found.change().id());
                 Optional<Position> trade =
@@ -178,21 +213,41 @@ public final class Bookkeeper {
         lastSoundTradeId = Long.MAX_VALUE;
         absences.clear();
         absences.addAll(notes == null ? List.of() : notes.absences());
-        scribe =
-                new Scribe(this::read, group, omsGroups, volumeEvents, shelf, absences, volumes.through(number), notes);
+        scribe = new Scribe(
+                this::read,
+                group,
+                omsGroups,
+                volumeEvents,
+                shelf,
+                absences,
+                record.hidden(),
+                volumes.through(number),
+                notes);
         return scribe;
     }
 
-    /** Damage will be mended, so it is waited for. */
+    /** Damage will be mended, and what is beyond the ledger's cursor will be posted, so both are waited for. */
     private Piece read(String stream, long afterId) {
-        Piece piece = record.read(stream, afterId);
+        Piece piece = record().read(stream, afterId);
         if (piece instanceof Piece.Missing missing) {
             Gap gap = missing.gap();
-            if (gap.cause() == Gap.Cause.DAMAGED) {
+            if (gap.cause() == Gap.Cause.DAMAGED || (!gap.cause().isRestore() && afterId >= rows.lastId(stream))) {
                 return new Piece.End(afterId, "");
             }
+            requireNotOutlined(stream, afterId, gap);
             absences.add(new Absence(stream, gap.from().id(), gap.to().id()));
         }
         return piece;
+    }
+
+    /** An outline that has outlived its rows knows of openings and closings that a replay will never meet. */
+    private void requireNotOutlined(String stream, long afterId, Gap gap) {
+        List<Outline> outlines = scribe == null ? List.of() : scribe.outlines;
+        if (outlines.stream()
+                .anyMatch(outline ->
+                        outline.hasReadAnyOf(stream, afterId, gap.to().id(), absences))) {
+            lastSoundVolume = 0;
+            throw new KestrelException("the database has lost " + gap.range() + " of " + stream);
+        }
     }
 }

@@ -1,7 +1,9 @@
 package io.kestrel.ledger.statement;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.ledger.record.CountedRecord;
 import io.kestrel.ledger.record.RecordSource;
+import io.kestrel.ledger.record.RecordedCutoff;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
 import java.math.BigInteger;
@@ -11,6 +13,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -25,6 +28,7 @@ public final class DailyStatement {
 
     private final GroupDay.Day day;
     private final Consumer<Line> out;
+    private boolean gaveLines;
 
     /** Has every group write a {@link Change.Closed}, and waits until the record has them. */
     @FunctionalInterface
@@ -79,8 +83,43 @@ public final class DailyStatement {
      */
     public String write(RecordSource ledgers, List<Daybook> daybooks, int omsGroups, int account, Closer closer) {
         boolean wholeMinutes = day.startMs() % Draft.MINUTE_MS == 0 && day.endMs() % Draft.MINUTE_MS == 0;
-        return RecordView.withAny(
-                ledgers, wholeMinutes ? daybooks : List.of(), omsGroups, readings -> write(readings, account, closer));
+        gaveLines = false;
+        try {
+            return RecordView.withAny(
+                    ledgers,
+                    wholeMinutes ? daybooks : List.of(),
+                    omsGroups,
+                    readings -> write(readings, account, closer));
+        } catch (KestrelException | IllegalArgumentException refusal) {
+            if (gaveLines || !day.isFinished() || !writeAsBeforeARestore(ledgers, account)) {
+                throw refusal;
+            }
+            return "";
+        }
+    }
+
+    /**
+     * A restore may leave out rows with which a day had been proved, since it could not see them. The day then stays what it was before
+     * that restore. Generations run one after another, so two of them cannot disagree about a midnight.
+     */
+    private boolean writeAsBeforeARestore(RecordSource ledgers, int account) {
+        for (int generation = CountedRecord.newestGeneration(ledgers); generation > 1; generation--) {
+            Optional<RecordedCutoff> restore = RecordedCutoff.read(ledgers, generation);
+            if (restore.isPresent() && restore.get().timeMs() < day.endMs()) {
+                break;
+            }
+            try {
+                if (restore.isPresent()
+                        && writeUnlessInDoubt(RecordView.before(restore.get(), ledgers), account, true).written) {
+                    return true;
+                }
+            } catch (KestrelException | IllegalArgumentException unproved) {
+                if (gaveLines) {
+                    throw unproved;
+                }
+            }
+        }
+        return false;
     }
 
     private String write(Supplier<RecordView> readings, int account, Closer closer) {
@@ -140,6 +179,7 @@ public final class DailyStatement {
             if (account != EVERY_ACCOUNT && outlines.stream().noneMatch(group -> group.knows(account))) {
                 throw new IllegalArgumentException("the ledger has no funds of account " + account + ", on any day");
             }
+            gaveLines = true;
             for (long holding : holdings(openings, entries)) {
                 write(holding, openings.get(holding), entries, groups);
             }

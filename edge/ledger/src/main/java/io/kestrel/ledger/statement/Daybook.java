@@ -2,6 +2,7 @@ package io.kestrel.ledger.statement;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Tag;
@@ -14,8 +15,8 @@ import org.agrona.DirectBuffer;
  */
 @FunctionalInterface
 public interface Daybook {
-    /** A daybook of another revision is not read, and its ledger writes it again. Those of 0.5.0, which have 0, may repeat fills. */
-    int REVISION = 1;
+    /** A daybook of another revision is not read, and its ledger writes it again. Those of 0.5.0, which have 0, may repeat fills, and those of 0.6.0 may lack some. */
+    int REVISION = 2;
 
     /** Throws a {@link KestrelException} if it cannot answer. The call blocks. */
     DirectBuffer ask(int omsGroup, Question question);
@@ -50,6 +51,7 @@ public interface Daybook {
      * @param last where it ends, perhaps in a volume that is still being written
      * @param change the position there of the changes stream, and {@code trade} that of the trades
      * @param entrances each period's first volume from whose end a replay can go on
+     * @param hidden the ranges that it leaves out, by the cutoffs that its ledger has
      */
     record Catalogue(
             long edition,
@@ -62,7 +64,8 @@ public interface Daybook {
             List<Volume.Summary> entrances,
             List<Absence> absences,
             DirectBuffer outline,
-            @Since(6) int revision) {
+            @Since(6) int revision,
+            @Since(7) List<Cutoff.Range> hidden) {
         static final Codec<Catalogue> CODEC = Codec.of(Catalogue.class);
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.statement.Daybook.Catalogue;
+import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
@@ -53,7 +54,8 @@ public final class DaybookVolumes {
             Volumes volumes,
             @Nullable Head head,
             Outline outline,
-            List<Absence> absences) {}
+            List<Absence> absences,
+            List<Cutoff.Range> hidden) {}
 
     DaybookVolumes(List<Path> folders, int group) {
         this.folders = folders;
@@ -68,7 +70,7 @@ public final class DaybookVolumes {
             if (volumes.size() > 0) {
                 Volume.Notes notes = volumes.notes(volumes.size());
                 Outline outline = Outline.decode(group, notes.outlines().get(group - 1));
-                shelf.startEdition(notes.outlines().size(), volumes, outline, notes.absences());
+                shelf.startEdition(notes.outlines().size(), volumes, outline, notes.absences(), notes.hidden());
             }
             return shelf;
         } catch (IOException e) {
@@ -127,14 +129,20 @@ public final class DaybookVolumes {
         return state == null ? Stream.of() : state.volumes.summaries();
     }
 
-    synchronized void startEdition(int omsGroups, Volumes volumes, Outline outline, List<Absence> absences) {
-        state = new State(ThreadLocalRandom.current().nextLong(), omsGroups, volumes, null, outline, absences);
+    synchronized void startEdition(
+            int omsGroups, Volumes volumes, Outline outline, List<Absence> absences, List<Cutoff.Range> hidden) {
+        state = new State(ThreadLocalRandom.current().nextLong(), omsGroups, volumes, null, outline, absences, hidden);
     }
 
     /** Everything that has been shown still stands. */
     synchronized void show(Volumes volumes, @Nullable Head head, List<Absence> absences) {
         State old = current();
-        state = new State(old.edition, old.omsGroups, volumes, head, old.outline, absences);
+        state = new State(old.edition, old.omsGroups, volumes, head, old.outline, absences, old.hidden);
+    }
+
+    /** The outline may have passed more gaps, which a reader must not see it without. */
+    synchronized void show(List<Absence> absences) {
+        show(current().volumes, current().head, absences);
     }
 
     synchronized void withdraw() {
@@ -201,7 +209,8 @@ public final class DaybookVolumes {
                 entrances,
                 now.absences,
                 now.outline.encode(),
-                Daybook.REVISION);
+                Daybook.REVISION,
+                now.hidden);
     }
 
     private Daybook.Start start(Daybook.FindStart find) throws Volumes.Damage {

@@ -3,13 +3,16 @@ package io.kestrel.ledger.statement;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Streams;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 
 /**
@@ -35,6 +38,9 @@ final class Outline {
     long lastChangeId;
     long lastTradeId;
 
+    /** The highest that {@link #lastTradeId} has been, and so the furthest that anything made with it can have read. */
+    private long reachedTradeId;
+
     /** The highest that any change names. */
     private long namedTradeId;
 
@@ -46,7 +52,8 @@ final class Outline {
             List<Change.SettledThrough> settled,
             List<Long> closingsMs,
             List<Period.Stored> periods,
-            @Since(6) List<Change.Basis> bases) {
+            @Since(6) List<Change.Basis> bases,
+            @Since(7) long reachedTradeId) {
         static final Codec<Stored> CODEC = Codec.of(Stored.class);
     }
 
@@ -59,6 +66,7 @@ final class Outline {
         var outline = new Outline(group);
         outline.lastChangeId = stored.lastChangeId;
         outline.namedTradeId = stored.namedTradeId;
+        outline.reachedTradeId = stored.reachedTradeId;
         outline.settled = Place.mapOf(stored.settled);
         for (int at = 0; at < stored.closingsMs.size(); at++) {
             outline.addClosing(
@@ -75,7 +83,8 @@ final class Outline {
                 Place.listOf(settled),
                 closingsMs,
                 periods.stream().map(Period::stored).toList(),
-                bases)));
+                bases,
+                reachedTradeId)));
     }
 
     /**
@@ -93,7 +102,20 @@ final class Outline {
             note(changes.id(), change);
         }
         lastTradeId = Math.max(postedTradeId, namedTradeId);
+        reachedTradeId = Math.max(reachedTradeId, lastTradeId);
         return lowestTradeId;
+    }
+
+    /** Whether it has read a change after one ID through another, if it has passed over these gaps. */
+    boolean hasReadAnyOf(String stream, long afterId, long lastId, Collection<Absence> passedOver) {
+        return stream.equals(Streams.changes(group))
+                && !Absence.cover(passedOver, stream, afterId, Math.min(lastId, lastChangeId));
+    }
+
+    /** Whether it, or a replay that went by it, may have read any of a range. */
+    boolean reaches(Cutoff.Range range) {
+        return Streams.source(range.stream()) == group
+                && range.afterId() < (range.stream().equals(Streams.changes(group)) ? lastChangeId : reachedTradeId);
     }
 
     /** Whether the changes say that the group has passed a result, with no trade beyond this ID before it. */
@@ -158,14 +180,22 @@ final class Outline {
             periods.add(
                     new Period(group, id, change, again ? Change.Cause.RESTORE : started.cause(), periods.isEmpty()));
             settled = new HashMap<>();
-        } else if (!periods.isEmpty()) {
-            note(periods.get(periods.size() - 1), change.event());
+        } else {
+            periodOf(id).ifPresent(period -> note(period, change.event()));
         }
-        change.marks().forEach(mark -> note(mark, change.timeMs()));
+        change.marks().forEach(mark -> note(id, mark, change.timeMs()));
+    }
+
+    /** Empty if a gap has taken the start of this generation's opening. What is left of that says nothing about the period before. */
+    private Optional<Period> periodOf(long id) {
+        return periods.isEmpty()
+                ? Optional.empty()
+                : Optional.of(periods.get(periods.size() - 1)).filter(last -> last.generation == Generations.of(id));
     }
 
     private static void note(Period period, Change.Event event) {
-        if (event instanceof Change.SettledThrough through && through.resultId() != 0) {
+        // A forced admission's opening has no generation of its own, and may have lost its start too.
+        if (event instanceof Change.SettledThrough through && through.resultId() != 0 && !period.opened) {
             period.included.put((long) through.matchingGroup(), through.resultId());
         } else if (event instanceof Change.Listed listed) {
             period.listings.putIfAbsent(listed.instrument().id(), listed);
@@ -178,13 +208,15 @@ final class Outline {
         }
     }
 
-    private void note(Change.Mark mark, long timeMs) {
+    private void note(long id, Change.Mark mark, long timeMs) {
         if (mark instanceof Change.Closed closed) {
             addClosing(timeMs, closed.basis());
         } else if (mark instanceof Change.Settled through && through.resultId() != 0) {
             settled.put((long) through.matchingGroup(), through.resultId());
-        } else if (mark instanceof Change.MarksBegin && !periods.isEmpty()) {
-            periods.get(periods.size() - 1).unmarked = new HashMap<>(settled);
+        } else if (mark instanceof Change.MarksBegin) {
+            periodOf(id)
+                    .filter(period -> period.unmarked == null)
+                    .ifPresent(period -> period.unmarked = new HashMap<>(settled));
         }
     }
 }

@@ -1,7 +1,11 @@
 package io.kestrel.ledger.statement;
 
 import io.kestrel.ledger.record.RecordSource;
+import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Cutoff;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.Streams;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +28,8 @@ public final class PastListings {
     public static PastListings read(RecordSource ledgers, List<Daybook> daybooks, int omsGroups) {
         return RecordView.withAny(ledgers, daybooks, omsGroups, readings -> {
             var past = new PastListings();
-            for (Period period : readings.get().outlines.get(0).periods) {
+            RecordView reading = readings.get();
+            for (Period period : reading.outlines.get(0).periods) {
                 past.add(
                         period.generation,
                         period.start.timeMs(),
@@ -32,8 +37,21 @@ public final class PastListings {
                                 .map(listed -> listed.instrument())
                                 .toList());
             }
+            reading.counted.hidden().stream()
+                    .filter(range -> range.stream().equals(Streams.changes(1)) && range.kind() == Cutoff.Kind.UNKNOWN)
+                    .forEach(range -> past.addLeftOut(ledgers, range));
             return past;
         });
+    }
+
+    /** Rows that statements leave out still had their instruments, and a later restore may bring them back. */
+    private void addLeftOut(RecordSource ledgers, Cutoff.Range range) {
+        for (var changes = new Messages(ledgers, range.stream(), range.afterId()); changes.next(range.lastId()); ) {
+            Change change = Change.CODEC.read(changes.message);
+            if (change.event() instanceof Change.Listed listed) {
+                add(Generations.of(changes.id()), change.timeMs(), List.of(listed.instrument()));
+            }
+        }
     }
 
     /** Takes a period's instruments as they were first listed in it. Periods come in order. */

@@ -1,7 +1,9 @@
 package io.kestrel.ledger.statement;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.ledger.record.CountedRecord;
 import io.kestrel.ledger.record.RecordSource;
+import io.kestrel.ledger.record.RecordedCutoff;
 import io.kestrel.protocol.Streams;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,31 +13,41 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** The record as one reader sees it at one time: each group's outline, and a shortcut where some ledger's daybook fits. */
+/** The rows that count, as one reader sees them at one time: each group's outline, and a shortcut where some ledger's daybook fits. */
 final class RecordView {
     /** A daybook that is so many messages behind is being rebuilt, and another ledger's may do better. */
     private static final long FAR_BEHIND = 100_000;
 
     final List<Outline> outlines = new ArrayList<>();
+    final CountedRecord counted;
 
-    private final FixedRecord record;
+    /** What each group's replay reads. */
+    private final List<RecordSource> records = new ArrayList<>();
+
     private final List<Optional<Shortcut>> shortcuts = new ArrayList<>();
 
     /** Does the work again, without that daybook, whenever one fails under it. So the work must give nothing out before it is done. */
     static <T> T withAny(
-            RecordSource ledgers, List<Daybook> daybooks, int omsGroups, Function<Supplier<RecordView>, T> work) {
+            RecordSource rows, List<Daybook> daybooks, int omsGroups, Function<Supplier<RecordView>, T> work) {
         List<Daybook> left = new ArrayList<>(daybooks);
         while (true) {
             try {
-                return work.apply(() -> new RecordView(ledgers, left, omsGroups));
+                return work.apply(() -> new RecordView(CountedRecord.forStatements(rows), left, omsGroups));
             } catch (Shortcut.Failure failure) {
                 left.remove(failure.daybook());
             }
         }
     }
 
-    private RecordView(RecordSource ledgers, List<Daybook> daybooks, int omsGroups) {
-        record = new FixedRecord(ledgers);
+    /** As it stood before a restore. No daybook is of that. */
+    static RecordView before(RecordedCutoff restore, RecordSource rows) {
+        return new RecordView(
+                CountedRecord.forStatementsBefore(restore.generation(), rows), List.of(), restore.omsGroups());
+    }
+
+    private RecordView(CountedRecord ledgers, List<Daybook> daybooks, int omsGroups) {
+        counted = ledgers;
+        var record = new FixedRecord(ledgers);
         List<Optional<Shortcut>> best = IntStream.rangeClosed(1, omsGroups)
                 .mapToObj(group -> best(ledgers, daybooks, group, omsGroups))
                 .toList();
@@ -48,13 +60,14 @@ final class RecordView {
             Outline outline = shortcut.isPresent() ? shortcut.get().outline() : new Outline(group);
             long lowestTradeId = outline.extend(record, lastTradeIds[group - 1], Long.MAX_VALUE);
             outlines.add(outline);
+            records.add(shortcut.map(found -> found.guard(record)).orElse(record));
             shortcuts.add(shortcut.flatMap(found -> found.through(lowestTradeId)));
         }
         // Only now, since a gap that is read here stays one for all that follows.
         shortcuts.forEach(shortcut -> shortcut.ifPresent(found -> found.requireUnfilled(record)));
     }
 
-    private static Optional<Shortcut> best(RecordSource ledgers, List<Daybook> daybooks, int group, int omsGroups) {
+    private static Optional<Shortcut> best(CountedRecord ledgers, List<Daybook> daybooks, int group, int omsGroups) {
         List<Shortcut> fitting = new ArrayList<>();
         for (Daybook daybook : List.copyOf(daybooks)) {
             try {
@@ -73,7 +86,7 @@ final class RecordView {
     }
 
     Replay replayOf(Outline group, Replay.Visitor visitor) {
-        return new Replay(record, outlines, group, visitor);
+        return new Replay(records.get(group.group - 1), outlines, group, visitor);
     }
 
     /**

@@ -3,6 +3,7 @@ package io.kestrel.ledger.statement;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.ledger.record.Gap;
+import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Generations;
@@ -330,6 +331,9 @@ final class Replay {
         while (trades.next(lastId)) {
             doneTradeId = trades.id() - 1;
             trade.read(trades.message);
+            if (accounts != null && Generations.of(trades.id()) > accounts.period.generation) {
+                passUnprovedEnd();
+            }
             settleMakerFills(trade.matchingGroup, trade.resultId - 1);
             settleUnmarkedFills(trade.timeMs, trade.matchingGroup, () -> canPay(trade));
             settle(trade);
@@ -340,7 +344,20 @@ final class Replay {
         doneTradeId = trades.id();
     }
 
+    /** Whatever follows an unproved end, even what a promotion has settled before its opening, may have had other entries before it. */
+    private void passUnprovedEnd() {
+        if (metUnproved && lack == null) {
+            Period next = nextPeriod();
+            lack = new Lack(
+                    "the record may lack entries that oms-" + outline.group + " applied before it was restored"
+                            + (next == null ? "" : " at " + Instant.ofEpochMilli(next.start.timeMs()))
+                            + ", and nothing proves otherwise",
+                    false);
+        }
+    }
+
     private void apply(Change change, long id) {
+        passUnprovedEnd();
         for (Change.Mark mark : change.marks()) {
             if (mark instanceof Change.Settled through) {
                 settleMakerFills(through.matchingGroup(), through.resultId());
@@ -352,12 +369,6 @@ final class Replay {
         if (starting != null) {
             makerFills.forEach(fills -> settleWhile(fills, starting::follows));
             visitor.beforeOpening(starting);
-            if (metUnproved && lack == null) {
-                lack = new Lack(
-                        "the record may lack entries that oms-" + outline.group + " applied before it was restored at "
-                                + Instant.ofEpochMilli(change.timeMs()) + ", and nothing proves otherwise",
-                        false);
-            }
         }
         visitor.onTime(change.timeMs());
         if (starting != null) {
@@ -509,30 +520,41 @@ final class Replay {
         }
     }
 
-    /** What a jump passes over was undone, if it ever existed. But a day keeps those rows if any ledger has them. */
     private Messages messages(String stream, long afterId) {
-        return new Messages(record, stream, afterId, missing -> {
-            visitor.onDoubt();
-            metGap = true;
-            Gap gap = missing.gap();
-            metHole |= !gap.isJump();
-            metUnproved |= gap.cause() == Gap.Cause.UNPROVED && gap.to().id() > openedAfter(stream);
-            if (lack != null && lack.fillable) {
-                return;
-            }
-            if (gap.cause().isRestore() && !missing.unanswered().isEmpty()) {
-                lack = new Lack(
-                        "the balances depend on what followed ID " + gap.from().id() + " of " + stream
-                                + " before a restore, which a ledger that does not answer may have: "
-                                + missing.unanswered(),
-                        true);
-            } else if (!gap.isJump()) {
-                lack = new Lack(
-                        "the balances depend on " + gap.range() + " of " + stream
-                                + ", which no ledger that could be read has",
-                        !gap.cause().isRestore());
-            }
-        });
+        return new Messages(record, stream, afterId, missing -> onGap(stream, missing));
+    }
+
+    private void onGap(String stream, Piece.Missing missing) {
+        visitor.onDoubt();
+        metGap = true;
+        Gap gap = missing.gap();
+        boolean beforeOpening = gap.to().id() <= openedAfter(stream);
+        boolean restore = gap.cause().isRestore();
+        // A group that is added after a restore starts with a jump too. Its first opening says whether it had a past.
+        boolean passedOver = gap.isJump() && (restore || beforeOpening || periodsBegun == 0);
+        metHole |= !passedOver;
+        metUnproved |= gap.cause() == Gap.Cause.UNPROVED && !beforeOpening;
+        if (lack != null && lack.fillable) {
+            return;
+        }
+        if (restore && !missing.unanswered().isEmpty()) {
+            lack = new Lack(
+                    "the balances depend on what followed ID " + gap.from().id() + " of " + stream
+                            + " before a restore, which a ledger that does not answer may have: "
+                            + missing.unanswered(),
+                    true);
+        } else if (!passedOver && gap.isJump()) {
+            lack = new Lack(
+                    "the balances depend on what followed ID " + gap.from().id() + " of " + stream
+                            + " before a restore, and no ledger that could be read says which of that counts."
+                            + " Start every ledger. If that does not help, restore the record from a backup that was taken after that restore",
+                    true);
+        } else if (!passedOver) {
+            lack = new Lack(
+                    "the balances depend on " + gap.range() + " of " + stream
+                            + (restore ? ", which a restore has left out" : ", which no ledger that could be read has"),
+                    !restore);
+        }
     }
 
     /** The trades' jump may be read only after the opening that follows it. */

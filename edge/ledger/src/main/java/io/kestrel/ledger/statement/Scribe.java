@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
@@ -33,6 +34,7 @@ final class Scribe implements Replay.Visitor {
     private final int volumeEvents;
     private final DaybookVolumes shelf;
     private final Set<Absence> absences;
+    private final List<Cutoff.Range> hidden;
     private final Replay replay;
     private final Map<String, Position> positions = new HashMap<>();
     private Volumes volumes;
@@ -60,6 +62,7 @@ final class Scribe implements Replay.Visitor {
             int volumeEvents,
             DaybookVolumes shelf,
             Set<Absence> absences,
+            List<Cutoff.Range> hidden,
             Volumes volumes,
             Volume.@Nullable Notes notes) {
         this.record = record;
@@ -67,6 +70,7 @@ final class Scribe implements Replay.Visitor {
         this.volumeEvents = volumeEvents;
         this.shelf = shelf;
         this.absences = absences;
+        this.hidden = hidden;
         this.volumes = volumes;
         outlines = IntStream.rangeClosed(1, omsGroups)
                 .mapToObj(each -> notes == null
@@ -80,7 +84,7 @@ final class Scribe implements Replay.Visitor {
             accounts = new PeriodAccounts(own.periods.get(place.periods() - 1), entry -> {}, notes.names());
             playable = true;
         }
-        shelf.startEdition(omsGroups, volumes, own, List.copyOf(absences));
+        shelf.startEdition(omsGroups, volumes, own, List.copyOf(absences), hidden);
     }
 
     Place place() {
@@ -201,7 +205,8 @@ final class Scribe implements Replay.Visitor {
                 positionAt(Streams.trades(group), end.tradeId()),
                 latest == null ? PeriodAccounts.Names.NONE : latest.names(),
                 List.copyOf(absences),
-                outlines.stream().map(Outline::encode).toList());
+                outlines.stream().map(Outline::encode).toList(),
+                hidden);
         try {
             volumes = volumes.with(
                     draft.summary(volumes.size() + 1, end, resumable, playable), draft.snapshot(), movements, notes);

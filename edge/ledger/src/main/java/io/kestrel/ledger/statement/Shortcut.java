@@ -1,6 +1,8 @@
 package io.kestrel.ledger.statement;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.ledger.record.CountedRecord;
+import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.ledger.statement.Daybook.Catalogue;
 import io.kestrel.protocol.Change;
@@ -34,10 +36,11 @@ record Shortcut(Daybook daybook, int group, Catalogue catalogue) {
     }
 
     /** Empty unless the daybook is of this revision, and was made from this very record. */
-    static Optional<Shortcut> open(Daybook daybook, int group, int omsGroups, RecordSource record) {
+    static Optional<Shortcut> open(Daybook daybook, int group, int omsGroups, CountedRecord record) {
         Catalogue catalogue = Catalogue.CODEC.decode(daybook.ask(group, new Daybook.GetCatalogue(Long.MAX_VALUE)));
         return catalogue.revision() == Daybook.REVISION
                         && catalogue.omsGroups() == omsGroups
+                        && catalogue.hidden().equals(record.hidden())
                         && has(record, Streams.changes(group), catalogue.change())
                         && has(record, Streams.trades(group), catalogue.trade())
                 ? Optional.of(new Shortcut(daybook, group, catalogue))
@@ -52,6 +55,23 @@ record Shortcut(Daybook daybook, int group, Catalogue catalogue) {
         if (catalogue.absences().stream().anyMatch(gap -> gap.isFilledIn(record))) {
             throw new Failure(daybook, "it lacks rows that have turned up since");
         }
+    }
+
+    /**
+     * The record, for a replay that goes by this daybook's outline. If it lacks changes that the outline has read, the replay would take
+     * one opening for another.
+     */
+    RecordSource guard(RecordSource record) {
+        Outline outline = outline();
+        return (stream, afterId) -> {
+            Piece piece = record.read(stream, afterId);
+            long lastId =
+                    piece instanceof Piece.Missing missing ? missing.gap().to().id() : Long.MAX_VALUE;
+            if (!(piece instanceof Piece.Held) && outline.hasReadAnyOf(stream, afterId, lastId, catalogue.absences())) {
+                throw new Failure(daybook, "it has outlived some of its rows");
+            }
+            return piece;
+        };
     }
 
     Outline outline() {

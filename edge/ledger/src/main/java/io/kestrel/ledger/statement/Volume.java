@@ -4,6 +4,7 @@ import io.kestrel.ledger.files.SealedFile;
 import io.kestrel.ledger.files.Sealer;
 import io.kestrel.ledger.files.SortedSection;
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Writer;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /** A sealed part of a {@link Daybook}: events, their index, what they add to each holding, and notes. For one thread. */
@@ -38,8 +40,18 @@ final class Volume implements Events, AutoCloseable {
             Position trade,
             PeriodAccounts.Names names,
             List<Absence> absences,
-            List<DirectBuffer> outlines) {
+            List<DirectBuffer> outlines,
+            @Since(7) List<Cutoff.Range> hidden) {
         private static final Codec<Notes> CODEC = Codec.of(Notes.class);
+
+        /** Whether its writer would have read the same, had these ranges been hidden instead. */
+        boolean holdFor(List<Cutoff.Range> now) {
+            return Stream.concat(hidden.stream(), now.stream())
+                    .filter(range -> hidden.contains(range) != now.contains(range))
+                    .noneMatch(range -> IntStream.rangeClosed(1, outlines.size())
+                            .anyMatch(group -> Outline.decode(group, outlines.get(group - 1))
+                                    .reaches(range)));
+        }
     }
 
     private record Contents(

@@ -7,6 +7,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.database.Histories;
 import io.kestrel.ledger.files.SealedFile;
 import io.kestrel.ledger.files.Sealer;
+import io.kestrel.ledger.record.CountedRecord;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
@@ -179,7 +180,7 @@ class DaybookTest {
         outline.extend(posted, trades.size(), Long.MAX_VALUE);
         DirectBuffer whole = outline.encode();
         var shelf = new DaybookVolumes(List.of(folder), 1);
-        shelf.startEdition(1, Volumes.in(List.of(folder), 1), outline, List.of());
+        shelf.startEdition(1, Volumes.in(List.of(folder), 1), outline, List.of(), List.of());
 
         // A reader's turn may come at any point of the bookkeeper's.
         List<Change.Listed> seen = new ArrayList<>();
@@ -216,8 +217,13 @@ class DaybookTest {
     @Test
     void theDaybookOfALedgerThatStillRuns050IsNotUsed() throws IOException {
         tradeFor(1);
-        assertThat(Shortcut.open(this::ask, 1, 1, posted)).isPresent();
-        assertThat(Shortcut.open((group, question) -> Daybook.Catalogue.CODEC.encode(catalogue(), 5), 1, 1, posted))
+        assertThat(Shortcut.open(this::ask, 1, 1, CountedRecord.forStatements(posted)))
+                .isPresent();
+        assertThat(Shortcut.open(
+                        (group, question) -> Daybook.Catalogue.CODEC.encode(catalogue(), 5),
+                        1,
+                        1,
+                        CountedRecord.forStatements(posted)))
                 .isEmpty();
     }
 

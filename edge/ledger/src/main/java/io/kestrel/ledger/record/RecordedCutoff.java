@@ -1,0 +1,58 @@
+package io.kestrel.ledger.record;
+
+import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Cutoff;
+import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Streams;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A {@link Cutoff} as it is read from the opening of its generation, which is dated {@code timeMs}. */
+public record RecordedCutoff(int generation, long timeMs, Cutoff cutoff) {
+    /** Empty if the generation has none, or the source lacks any of it. */
+    public static Optional<RecordedCutoff> read(RecordSource record, int generation) {
+        long startId = Generations.start(generation);
+        List<Change> first = changes(record, startId, 1);
+        int count = linesAfter(first);
+        List<Change> lines = changes(record, startId + 1, count);
+        if (count == 0 || lines.size() < count) {
+            return Optional.empty();
+        }
+        List<Cutoff.Range> ranges =
+                lines.stream().map(line -> Cutoff.Range.parse(line.event())).toList();
+        return Optional.of(new RecordedCutoff(generation, first.get(0).timeMs(), new Cutoff(ranges)));
+    }
+
+    /** Whether a source has posted beyond the place of a generation's cutoff. */
+    public static boolean isPastIn(RecordSource record, int generation) {
+        long startId = Generations.start(generation);
+        return record.lastId(Cutoff.STREAM) > startId + linesAfter(changes(record, startId, 1));
+    }
+
+    /** How many order-management groups the venue had then. */
+    public int omsGroups() {
+        return cutoff.ranges().stream()
+                .mapToInt(range -> Streams.source(range.stream()))
+                .max()
+                .orElseThrow();
+    }
+
+    private static int linesAfter(List<Change> first) {
+        return !first.isEmpty() && first.get(0).event() instanceof Change.OpeningStarted started
+                ? started.cutoffLines()
+                : 0;
+    }
+
+    private static List<Change> changes(RecordSource record, long afterId, int count) {
+        List<Change> changes = new ArrayList<>();
+        var message = new Reader();
+        record.forEach(Cutoff.STREAM, afterId, afterId + count, block -> {
+            for (Reader all = new Reader().wrap(block.messages()); all.nextMessage(message); ) {
+                changes.add(Change.CODEC.read(message));
+            }
+        });
+        return changes;
+    }
+}
