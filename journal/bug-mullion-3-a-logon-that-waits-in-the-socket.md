@@ -1,4 +1,4 @@
-# mullion-3: a pile behind a Logon that waits in the socket trades late (open)
+# mullion-3: a pile behind a Logon that waits in the socket traded late
 
 Found on real processes by a model that tested the fix of [lintel-3](bug-lintel-1-2-3-fix-times-in-two-forms.md). It was there before that fix too.
 
@@ -6,7 +6,9 @@ Found on real processes by a model that tested the fix of [lintel-3](bug-lintel-
 
 **Cause**, by reading. The Logon is the first reading of the firm's clock, and is dated when the gateway reads it. So the pause counts as part of the least delay, and what waited in the firm's own socket seems younger by as much.
 
-**Not fixed.** We tried nothing, since each of the two changes before this to `Waits` had made other orders trade late. To try: date the reading by when the socket was last seen empty.
+**At first** we tried nothing, since each of the two changes before this to `Waits` had made other orders trade late. One idea was to date the reading by when the socket was last seen empty.
 If the Logon in fact came at the end of the pause, that would make the firm's later piles seem older by the pause, for as long as the session lasts.
 
-**Test.** `WaitsTest.soIsOneWhoseLogonWaitedInTheSocket` is expected to fail. It gives `Waits` the times that `FixConnection` would, and does not run a gateway.
+**Fix.** [No time of the firm's is read any more](fix-waits-by-test-request.md). The pile counts from when the socket was last empty, which is before the pause.
+
+**Test.** `WaitsTest.aPileThatComesAWindowAtATimeIsAsOldAsItsSending`, and `FixSessionTest.ordersBehindAPileAreAsOldAsItUntilATestRequestIsAnswered`.

@@ -3,7 +3,6 @@ package io.kestrel.fix;
 import io.kestrel.platform.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -189,26 +188,16 @@ final class Engine {
         orders = taker;
     }
 
-    /** A logon is received only once it can be answered. That wait must not make the messages behind it seem younger. */
-    void noteLogonRead(long readNs) {
-        String sent = field(logon, SendingTime.FIELD);
-        long sentMs = Timestamps.epochMs(sent, 0, sent.length());
-        if (sentMs != Timestamps.UNUSUAL) {
-            waits.onRead(sentMs, Timestamps.hasFraction(sent.length()), clock.steadyMsAt(readNs));
-        }
-    }
-
     /** Takes a message that reached the socket no earlier than {@code arrivedNs}. */
     void receive(String text, long arrivedNs) {
         receivedMs = clock.steadyMs();
-        waitingSinceMs = clock.steadyMsAt(arrivedNs);
+        waitingSinceMs = waits.sinceMs(text.length(), clock.steadyMsAt(arrivedNs), receivedMs);
         try {
             if (calm && orders != null && takeIfUsual(text, orders)) {
                 return;
             }
             Message message = MessageUtils.parse(session, text);
             holdIfLogout(message);
-            noteWait(message.getHeader(), text.length());
             if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.LOGON)) {
                 takeLogon(text, message);
             } else if (isWorthQueueing(message)) {
@@ -256,7 +245,6 @@ final class Engine {
     }
 
     private boolean takeIfUsual(String text, Orders taker) throws IOException {
-        long emptyMs = waitingSinceMs;
         UsualOrders.Order order = UsualOrders.read(text);
         try {
             if (order == null
@@ -266,11 +254,8 @@ final class Engine {
                     || !order.fields().is(TargetCompID.FIELD, venueId)) {
                 return false;
             }
-            waitingSinceMs =
-                    waits.sinceMs(text.length(), order.sentMs(), order.hasFraction(), waitingSinceMs, receivedMs);
             taker.take(order.fields());
         } catch (FieldNotFound | IncorrectTagValue | UnsupportedMessageType e) {
-            waitingSinceMs = emptyMs;
             return false;
         }
         store.incrNextTargetMsgSeqNum();
@@ -348,8 +333,17 @@ final class Engine {
         settle();
     }
 
-    void onTestAnswer(long number, Message heartbeat) throws FieldNotFound {
-        waits.onAnswer(number, epochMs(heartbeat.getHeader().getUtcTimeStamp(SendingTime.FIELD)), receivedMs);
+    /** Call it after each turn. See {@link Waits}. */
+    boolean isTestRequestDue(boolean messagesWait) {
+        return waits.isQuestionDue(messagesWait, clock.steadyMs());
+    }
+
+    boolean mayNeedTestRequest() {
+        return waits.mayAsk(clock.steadyMs());
+    }
+
+    void onTestAnswer(long number) {
+        waits.onAnswer(number);
     }
 
     boolean isLoggedOn() {
@@ -454,19 +448,6 @@ final class Engine {
         return message.toString();
     }
 
-    private void noteWait(Message.Header header, int bytes) {
-        try {
-            long sentMs = epochMs(header.getUtcTimeStamp(SendingTime.FIELD));
-            waitingSinceMs = waits.sinceMs(bytes, sentMs, hasFraction(header), waitingSinceMs, receivedMs);
-        } catch (FieldNotFound | FieldException malformed) {
-            // The library rejects it.
-        }
-    }
-
-    private static boolean hasFraction(Message.Header header) throws FieldNotFound {
-        return Timestamps.hasFraction(header.getString(SendingTime.FIELD).length());
-    }
-
     private void noteIfEarly(Message message) {
         try {
             int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
@@ -481,10 +462,10 @@ final class Engine {
     /** The library judges a message's age at its turn, and ends the session for one of two minutes. */
     private void allowForWait(Message.Header header) {
         try {
-            LocalDateTime sent = header.getUtcTimeStamp(SendingTime.FIELD);
-            if (receivedMs - epochMs(sent) > HALF_MOST_AGE_MS) {
-                header.setUtcTimeStamp(
-                        SendingTime.FIELD, sent.plus(Duration.ofMillis(receivedMs - waits.arrivedMs())), true);
+            long sentMs = epochMs(header.getUtcTimeStamp(SendingTime.FIELD));
+            if (receivedMs - sentMs > HALF_MOST_AGE_MS) {
+                header.setString(
+                        SendingTime.FIELD, Timestamps.text(Math.min(receivedMs, sentMs + receivedMs - waitingSinceMs)));
             }
         } catch (FieldNotFound | FieldException malformed) {
             // The library rejects it.

@@ -26,6 +26,7 @@ import io.netty.channel.ChannelPipeline;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,6 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
 
     private @Nullable Logon logon;
     private long logonArrivedNs;
-    private long logonReadNs;
     private int generation;
     private Restores restores = Restores.NONE;
     private @Nullable FixSession conversation;
@@ -65,6 +65,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
 
     private boolean open;
     private boolean parting;
+    private boolean turnPlanned;
     private boolean awaitingAssets;
 
     FixConnection(TextServer server, Channel channel, Worker setUp) {
@@ -85,7 +86,6 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     protected void onFirst(String message) {
         first = Logon.hasCompIds(message) ? message : "";
         logonArrivedNs = arrivedNs();
-        logonReadNs = server.loop().nanoTime();
         SessionClock clock = SessionClock.ofSystem();
         Logon checked = Logon.check(message, clock.steadyMsAt(logonArrivedNs), clock.steadyMs());
         logon = checked;
@@ -251,7 +251,6 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         open = true;
         startPulse(logon().heartbeatMs(), () -> {});
         try {
-            conversation().engine().noteLogonRead(logonReadNs);
             conversation().receive(logon().text(), logonArrivedNs);
         } catch (MalformedException e) {
             endLater(CloseCause.MALFORMED, String.valueOf(e.getMessage()));
@@ -358,6 +357,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         if (hasRoomToWrite() && outbox.releaseMessages(toTrader) && (hasWaitingMessages() || !outbox.isEmpty())) {
             serveSoon();
         }
+        timeWaits();
         conversation().work(server.loop().nanoTime(), session().appliedRequest(), onSaved);
         if (isClosed()) {
             return;
@@ -371,6 +371,22 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
             session().finish(false);
         } else if (outbox.isDisconnected() && !hasRoomToWrite()) {
             end(CloseCause.SLOW_READER, "the FIX session has logged out or timed out, with messages unread");
+        }
+    }
+
+    private void timeWaits() {
+        if (parting) {
+            return;
+        }
+        conversation().timeWaits(hasWaitingMessages());
+        if (!turnPlanned && conversation().engine().mayNeedTestRequest()) {
+            turnPlanned = true;
+            server.sessions()
+                    .timers()
+                    .at(server.loop().nanoTime() + TimeUnit.MILLISECONDS.toNanos(Waits.ASK_AGAIN_MS), () -> {
+                        turnPlanned = false;
+                        serveSoon();
+                    });
         }
     }
 

@@ -299,6 +299,17 @@ final class FixSession extends ApplicationAdapter {
         }
     }
 
+    /** Asks the question that bounds the wait of the messages behind its answer, if one is due. Call it after each turn. */
+    void timeWaits(boolean messagesWait) {
+        if (engine().isTestRequestDue(messagesWait) && mayProbe()) {
+            probe();
+        }
+    }
+
+    private boolean mayProbe() {
+        return engine().isLoggedOn() && outbox.hasRoom(2L * HELD_BYTES);
+    }
+
     /** Does what is due, and starts a save if one is. Order management has applied {@code appliedRequest}. */
     void work(long nowNs, long appliedRequest, Runnable onSaved) {
         while (engine().isLoggedOn() && hasRoom() && hasChores()) {
@@ -317,7 +328,7 @@ final class FixSession extends ApplicationAdapter {
         if (store.isAllConfirmed() && !mayBeAhead) {
             probedNs = nowNs;
             probedIndex = store.lastIndex();
-        } else if (probeDue && engine().isLoggedOn() && outbox.hasRoom(2L * HELD_BYTES)) {
+        } else if (probeDue && mayProbe()) {
             probedNs = nowNs;
             probe();
         }
@@ -391,7 +402,7 @@ final class FixSession extends ApplicationAdapter {
                 if (PROBE_ANSWER.matcher(answer).matches()) {
                     long index = Long.parseLong(answer.substring(PROBE.length()));
                     store.confirm(index);
-                    engine().onTestAnswer(index, message);
+                    engine().onTestAnswer(index);
                 }
             }
             case MsgType.LOGON -> {

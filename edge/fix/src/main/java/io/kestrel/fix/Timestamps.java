@@ -37,10 +37,6 @@ final class Timestamps {
 
     private Timestamps() {}
 
-    static boolean hasFraction(int chars) {
-        return chars > SECOND_CHARS;
-    }
-
     /** With milliseconds. */
     static String text(long epochMs) {
         int slot = Math.floorMod(epochMs, SLOTS);

@@ -43,7 +43,7 @@ final class UsualOrders {
             .toList();
 
     /** What the session layer needs of a message, and its fields. */
-    record Order(int sequence, long sentMs, boolean hasFraction, Inbound fields) {}
+    record Order(int sequence, long sentMs, Inbound fields) {}
 
     private enum Form {
         TEXT,
@@ -101,7 +101,6 @@ final class UsualOrders {
         int missing = requiredFields;
         int sequence = 0;
         long sentMs = 0;
-        boolean hasFraction = false;
         boolean inHeader = true;
         for (int at = start; at < trailer; ) {
             int value = text.indexOf('=', at) + 1;
@@ -118,14 +117,13 @@ final class UsualOrders {
                 sequence = number(text, value, end);
             } else if (tag == SendingTime.FIELD) {
                 sentMs = Timestamps.epochMs(text, value, end);
-                hasFraction = Timestamps.hasFraction(end - value);
             }
             fields.add(tag, value, end);
             inHeader = rule.inHeader;
             missing -= rule.required ? 1 : 0;
             at = end + 1;
         }
-        return missing == 0 ? new Order(sequence, sentMs, hasFraction, fields) : null;
+        return missing == 0 ? new Order(sequence, sentMs, fields) : null;
     }
 
     private static boolean fits(Rule rule, String text, int start, int end) {

@@ -79,7 +79,7 @@ final class Firm implements AutoCloseable {
             opened.onReportsLost();
         }
         replay.accept(opened);
-        opened.receive(logon, System.nanoTime());
+        opened.receive(logon, System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(waitMs));
         if (lost) {
             opened.onSnapshot(
                     new TraderMessage.Snapshot(lastRequest, lastReport, 0, List.of(), List.of(), false, List.of()));

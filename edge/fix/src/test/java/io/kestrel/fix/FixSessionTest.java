@@ -312,6 +312,20 @@ class FixSessionTest {
         assertThat(firm.submitted.get(0).deadlineMs).isBetween(920_000L, 930_000L);
     }
 
+    /** The Logon and the pile have waited 70 s in a paused gateway's socket, and one more order in the firm's own. */
+    @Test
+    void ordersBehindAPileAreAsOldAsItUntilATestRequestIsAnswered() throws Exception {
+        firm.waitMs = 70_000;
+        firm.logOn(RESET).conversation().setDeadlines(FixSessionTest::millionLessAge);
+        firm.send("0", "9999=" + "x".repeat(9_000));
+        firm.waitMs = 0;
+        firm.buy("11=a").conversation().timeWaits(false);
+        firm.send("0", "112=" + firm.read("1").get(0).get(112)).buy("11=b").read("");
+
+        assertThat(firm.submitted.get(0).deadlineMs).isBetween(920_000L, 930_000L);
+        assertThat(firm.submitted.get(1).deadlineMs).isBetween(990_000L, 1_000_000L);
+    }
+
     private static Deadline millionLessAge(long sinceNs) {
         return new Deadline(1_000_000 - (System.nanoTime() - sinceNs) / 1_000_000, 0, 0);
     }
