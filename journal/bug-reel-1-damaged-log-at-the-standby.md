@@ -1,13 +1,34 @@
-# reel-1: a promotion cut a damaged log in silence
+# reel-1: a damaged log at the standby undid confirmed withdrawals
 
-**The silence is fixed. The loss is not.** Suspected by a model that read the code, and shown on real processes by another.
-One bit of a stopped keeper's log was flipped, in a confirmed withdrawal, and the site was promoted. The money was back, and the report spoke of no damage. This breaks SITE-3 and SITE-9.
+**Fixed.** Suspected by a model that read the code, and shown on real processes by another.
+One bit of a stopped keeper's log was flipped, in a confirmed withdrawal, and the site was promoted. The money was back. This breaks SITE-3 and SITE-9.
 
-**Cause.** A promotion warns of damage that it meets while it reads the logs. But `Reel.resume` had already cut the newest file at its first bad record, as it must after a power cut. That file is often the only one.
+**Cause.** The keeper had one copy of each log, and `Reel.resume` cut it at its first bad record, as it must after a power cut. Nothing told damage from a torn write.
 
-**Fix.** The reel notes that it has cut something, and the promotion gives the same warning. It cannot tell damage from a write that a power cut has torn, so it says either.
+**The first fix was only a warning.** The reel noted that it had cut something. Only the first process to open the log saw that, so a restart of the keeper, or a second run of `promote`, hid it. A file that ended early, on a record's boundary, gave no warning at all.
 
-**Left.** The keeper has one copy of each log, and the other site is lost, so no fix can bring the entries back. Its ledger may have their rows, which statements then follow with a `restore` line.
-Only the first process that opens the log sees the damage. So there is no warning if the keeper has restarted since, or if the promotion is run again.
+**Fix.**
 
-**Test.** `KeeperFaultsTest.aPromotionSaysThatTheNewestFileOfALogIsDamaged` failed without the warning. It ends with the balance, as an expected failure.
+- Every file that a promotion reads is stored twice, byte for byte (`TwinFile`): logs, streams, snapshots and the checkpoint. Both are synced before an entry is applied, and so before it is confirmed. A read falls back to the second at the same position. Opening the copy compares the two, and gives each the records that only the other has.
+- After both are synced, `KeptLog` writes the last index to a third file. A log that ends before that index has lost entries. One that is torn after it has not.
+- A keeper cuts such a log, and fetches the rest from the leader. The index stays, so the loss is remembered for exactly as long as it lasts. No separate note must be written or cleared.
+- `promote` cuts nothing. It refuses, names the entries, and gives the flag that accepts that very loss, `--accept-lost-log GROUP:ENTRY`.
+- Copies of 0.5.0 and 0.6.0 get their second files when they are first opened. They have no index, so anything unreadable at a log's end counts as a loss of unknown length, until a leader says that it has no more. That also refuses a harmless torn write, once, on an old copy.
+
+All the other options were judged by reading.
+
+| Other option | Why not |
+| --- | --- |
+| Cut no bad record that a sound one follows | Keeps only the warning, and the last record is the likeliest to hold the withdrawal |
+| Sync one copy and then the other, with no index: a record that is bad in both was then never torn | One sync fewer. But two files that end early, or are gone, pass for whole, and a cut needs a note of its own |
+| Store only the logs twice | A bad bit in a snapshot or in the checkpoint would still cost the whole site |
+| Write each record twice in one file | One bad sector or one truncation takes both, and old copies would need converting |
+| `Files.copy` for snapshots | Newer Java may ask the file system to share the blocks, which is no second copy. The bytes pass through a buffer instead |
+| Rebuild the entries from the standby's ledger | It is filled later than the confirmation, and has rows, not entries |
+
+**Cost.** Twice the keeper's disk space and writes, and three syncs for each batch of a log where there was one. No order waits for them; a withdrawal and a revocation do. Opening a copy reads both halves once. None of this was timed.
+
+**Left.** Both copies are on one disk, whose loss leaves nothing to promote. A running keeper does not look for damage in what it has already read: the next checkpoint replaces it, or the next start mends it.
+
+**Tests.** `KeptLogTest` flips, shortens and deletes either copy or both, by seed. `KeeperDamageTest` does it to real processes: every first file damaged, both copies with and without the other site, a restart in between, and the copies of both earlier releases.
+It replaces `KeeperFaultsTest.aPromotionSaysThatTheNewestFileOfALogIsDamaged`, whose balance was an expected failure.

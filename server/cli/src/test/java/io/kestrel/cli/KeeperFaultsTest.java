@@ -6,11 +6,8 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.process.NodeProcess;
-import io.kestrel.operations.site.StandbyStatus;
 import io.kestrel.protocol.OmsCall;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -87,38 +84,6 @@ class KeeperFaultsTest {
                             TestCluster.PATIENCE,
                             () -> !local.run("status").out().contains("is damaged")))
                     .isTrue();
-        }
-    }
-
-    @Test
-    void aPromotionSaysThatTheNewestFileOfALogIsDamaged() throws IOException {
-        try (TestCluster local = new TestCluster(dir).up("--replicas 1 --standby");
-                Cluster cluster = local.open()) {
-            NodeConfig ledger = local.process("ledger-standby-1").node();
-            local.ok(DEPOSIT);
-            // So the payout is in a later piece of the log, and in no checkpoint.
-            assertThat(Await.until(
-                            TestCluster.PATIENCE,
-                            () -> number(ledger, DEPOSITS) == 1
-                                    && StandbyStatus.of(cluster).isCurrent()))
-                    .isTrue();
-            local.ok("withdraw --account 20 --asset 0 --amount 30 --id the-payout");
-            local.ok("down");
-            Path log;
-            try (Stream<Path> files =
-                    Files.walk(local.process("keeper-standby").node().dataDir())) {
-                log = files.filter(file -> file.toString().contains("/log-oms-1/"))
-                        .findFirst()
-                        .orElseThrow();
-            }
-            byte[] bytes = Files.readAllBytes(log);
-            bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("the-payout")] ^= 1;
-            Files.write(log, bytes);
-
-            assertThat(local.ok(PROMOTE)).anyMatch(line -> line.contains("the rest of the log of oms-1 is lost"));
-            List<String> balances = local.ok("balances --account 20");
-            KnownBug.expectFailure(
-                    "reel-1", "20,0,100,", () -> assertThat(balances).anyMatch(row -> row.startsWith("20,0,70,")));
         }
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.matching.MatchingMachine;
 import io.kestrel.oms.OmsMachine;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
@@ -147,7 +149,7 @@ class SitesTest {
         }
     }
 
-    private static void createWithTwoGroupsOfEachKind(TestCluster local) throws IOException {
+    static void createWithTwoGroupsOfEachKind(TestCluster local) throws IOException {
         Layout layout = new Layout()
                 .port(local.port())
                 .instruments(4)
@@ -232,11 +234,24 @@ class SitesTest {
         }
     }
 
+    private static FinalCut cutWithAnyLoss(KeeperFolder folder) throws IOException {
+        try {
+            return new FinalCut(folder, Set.of());
+        } catch (KestrelException refusal) {
+            String[] parts = String.valueOf(refusal.getMessage()).split("--accept-lost-log ", -1);
+            assertThat(parts).hasSize(2);
+            return new FinalCut(folder, Set.of(parts[1].split(",", -1)));
+        }
+    }
+
     /** As if each group's feed had stopped at a moment of its own. */
     private void assertSoundWithShorterLogs(NodeConfig keeper, Random random) throws IOException {
         Path copy = Files.createTempDirectory(dir, "keeper");
         try (Stream<Path> files = Files.walk(keeper.dataDir())) {
-            for (Path file : files.skip(1).toList()) {
+            // Nothing may mend the logs, or know that they were longer.
+            for (Path file : files.skip(1)
+                    .filter(path -> !path.toString().matches(".*/(second(/.*)?|synced-[^/]+)"))
+                    .toList()) {
                 Path twin = Files.copy(file, copy.resolve(keeper.dataDir().relativize(file)));
                 if (twin.toString().matches(".*/log-[^/]+/[0-9]+")) {
                     try (FileChannel log = FileChannel.open(twin, StandardOpenOption.WRITE)) {
@@ -246,7 +261,7 @@ class SitesTest {
             }
         }
         var folder = new KeeperFolder(new NodeConfig(keeper.name(), keeper.group(), keeper.address(), copy));
-        try (FinalCut cut = new FinalCut(folder, warning -> {})) {
+        try (FinalCut cut = cutWithAnyLoss(folder)) {
             cut.settle(2);
             Map<Integer, Long> surplus = new HashMap<>();
             long unmatchedOrders = 0;

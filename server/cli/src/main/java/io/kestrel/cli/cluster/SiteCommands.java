@@ -80,6 +80,14 @@ public final class SiteCommands {
         @Option(names = "--old-site-is-stopped", description = "Confirms that the other site is not merely cut off.")
         private boolean oldSiteStopped;
 
+        @Option(
+                names = "--accept-lost-log",
+                paramLabel = "GROUP:ENTRY",
+                split = ",",
+                description =
+                        "Gives up a log from this entry on, where the keeper cannot mend it. The refusal names both.")
+        private Set<String> lostLogs = new HashSet<>();
+
         @Override
         public void run(Cluster cluster) throws IOException {
             try (Cluster recovering = cluster.reopenForRecovery()) {
@@ -89,7 +97,7 @@ public final class SiteCommands {
                             "nothing was changed. A promotion takes no --key-file, and needs --accept-data-loss and --old-site-is-stopped; "
                                     + StandbyStatus.of(recovering).summary());
                 }
-                promotion.run();
+                promotion.run(lostLogs);
             }
             System.out.println(site
                     + " serves. A promotion leaves the venue halted: make up for what is lost, and then run resume.");

@@ -50,7 +50,8 @@ public final class Promotion {
         this.report = report;
     }
 
-    public void run() throws IOException {
+    /** {@code lostLogs} names the damaged parts of the keeper's logs that the operator gives up. */
+    public void run(Set<String> lostLogs) throws IOException {
         new SiteSteps(cluster).requireHostOf(keeper.keeper());
         boolean begun = sites.lastMove().equals(Optional.of(move));
         Path folder =
@@ -59,7 +60,7 @@ public final class Promotion {
             stopEverything();
         }
         if (keeper.hasCopy()) {
-            cut(folder, begun);
+            cut(folder, begun, lostLogs);
         }
         Files.readAllLines(folder.resolve("report.txt")).forEach(report);
         if (keeper.hasCopy()) {
@@ -101,10 +102,10 @@ public final class Promotion {
      * The file's edit decides the promotion. Before it, nothing is written that a keeper would miss, so the promotion can be abandoned.
      * After it, no keeper runs here, and no ledger until the copy is deleted.
      */
-    private void cut(Path folder, boolean begun) throws IOException {
+    private void cut(Path folder, boolean begun, Set<String> lostLogs) throws IOException {
         // The lock keeps out a supervisor that would start the keeper again.
         try (FileDisk locked = FileDisk.lock(keeper.keeper().dataDir());
-                FinalCut cut = new FinalCut(keeper, report)) {
+                FinalCut cut = new FinalCut(keeper, lostLogs)) {
             if (begun) {
                 cut.settle(Backup.open(folder).manifest().generation());
             } else {

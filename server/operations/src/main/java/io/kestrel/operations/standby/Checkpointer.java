@@ -6,7 +6,6 @@ import io.kestrel.platform.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,7 +14,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.agrona.IoUtil;
 
 /** Takes a copy's checkpoints, so that a promotion has little to replay. It runs between the steps of applying, and waits for no disk. */
 final class Checkpointer {
@@ -73,12 +71,12 @@ final class Checkpointer {
     private void begin() throws IOException {
         takenAtBytes = copy.appliedBytes;
         stateBytes = 0;
-        Path next = copy.stateFolder(copy.checkpointNumber + 1);
-        IoUtil.delete(next.toFile(), true);
-        Disk folder = disk.folder(next.getFileName().toString());
+        TwinFile next = copy.stateFolder(copy.checkpointNumber + 1);
+        next.deleteFolders();
+        Disk folder = disk.folder(next.first().getFileName().toString());
         for (Copy.Part part : copy.parts.values()) {
             drafts.add(new Draft(folder.createBulk(part.group), part.mirror.snapshot()));
-            unneeded.put(part.log, part.mirror.index());
+            unneeded.put(part.log.pieces, part.mirror.index());
         }
         copy.streams().forEach((stream, reel) -> unneeded.put(reel, copy.unneededId(stream)));
     }
@@ -105,12 +103,16 @@ final class Checkpointer {
     }
 
     private void commit() throws IOException {
-        DurableFiles.sync(copy.stateFolder(copy.checkpointNumber + 1));
+        TwinFile next = copy.stateFolder(copy.checkpointNumber + 1);
+        DurableFiles.sync(next.first());
+        for (String group : copy.parts.keySet()) {
+            next.resolve(group).duplicate();
+        }
         for (Map.Entry<Reel<?>, Long> reel : unneeded.entrySet()) {
             reel.getKey().syncAfter(reel.getValue());
         }
         copy.writeCheckpoint(copy.checkpointNumber + 1);
-        IoUtil.delete(copy.stateFolder(copy.checkpointNumber).toFile(), true);
+        copy.stateFolder(copy.checkpointNumber).deleteFolders();
         for (Map.Entry<Reel<?>, Long> reel : unneeded.entrySet()) {
             reel.getKey().dropThrough(reel.getValue());
         }

@@ -3,7 +3,6 @@ package io.kestrel.operations.standby;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.node.Node;
-import io.kestrel.operations.DurableFiles;
 import io.kestrel.operations.recovery.RecordFile;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.real.disk.FileDisk;
@@ -14,14 +13,14 @@ import io.kestrel.protocol.LogPiece;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.folder.Mirror;
+import io.kestrel.replication.snapshot.SnapshotFile;
 import io.kestrel.stream.apply.Understudy;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -29,6 +28,7 @@ import java.util.stream.Stream;
 /**
  * The state of all order-management and matching groups, in a folder: a checkpoint of their snapshots, their logs since, and the
  * output that somebody still needs. Only synced entries are applied, so opening the folder again reaches at least the same cut.
+ * Each of those files is stored twice.
  * One thread applies. Others may append to the logs, and read the reels and the volatile fields.
  */
 final class Copy {
@@ -46,7 +46,7 @@ final class Copy {
     /** One group. */
     final class Part {
         final String group;
-        final Reel<LogPiece> log;
+        final KeptLog log;
         final Reel<LogPiece>.Cursor cursor;
         final Understudy state;
         final Mirror mirror;
@@ -54,16 +54,12 @@ final class Copy {
         /** Zero until the group has first answered. */
         volatile long life;
 
-        volatile long syncedIndex;
         volatile long appliedIndex;
-
-        /** That of the log's last entry when the folder was opened. */
-        long lastTerm;
 
         private Part(String group) throws IOException {
             this.group = group;
-            log = Reel.ofLog(folder.resolve("log-" + group));
-            cursor = log.new Cursor();
+            log = new KeptLog(files, group);
+            cursor = log.pieces.new Cursor();
             state = new Understudy(outboxes -> Node.machineOf(group, outboxes), Copy.this::sentId);
             mirror = new Mirror(state);
         }
@@ -78,21 +74,25 @@ final class Copy {
     long checkpointNumber;
     long appliedBytes;
 
+    private final TwinFile files;
     private final Map<String, Reel<Block>> streams = new ConcurrentHashMap<>();
 
     /** A copy that has yet to be given its snapshots. */
     Copy(Path folder, List<String> groups) throws IOException {
         this.folder = folder;
+        files = TwinFile.ofCopy(folder);
         for (String group : groups) {
             add(group);
         }
     }
 
     static Checkpoint checkpointIn(Path folder) throws IOException {
-        return RecordFile.read(folder.resolve(CHECKPOINT), Checkpoint.class);
+        TwinFile file = TwinFile.ofCopy(folder).resolve(CHECKPOINT);
+        file.mend(each -> RecordFile.read(each, Checkpoint.class));
+        return RecordFile.read(file.first(), Checkpoint.class);
     }
 
-    /** Goes back to the checkpoint. */
+    /** Goes back to the checkpoint, and mends each file from its twin. */
     static Copy open(Path folder) throws IOException {
         Checkpoint checkpoint = checkpointIn(folder);
         Copy copy = new Copy(folder, checkpoint.groups.stream().map(Life::group).toList());
@@ -101,13 +101,9 @@ final class Copy {
         for (Life life : checkpoint.groups) {
             Part part = copy.part(life.group);
             part.life = life.life;
-            Optional<LogPiece> last =
-                    part.log.resume(Long.MAX_VALUE).filter(piece -> piece.lastIndex() >= part.mirror.index());
-            part.log.goOnAfter(last.map(LogPiece::lastIndex).orElse(part.mirror.index()));
-            part.lastTerm = last.map(LogPiece::lastTerm).orElse(part.mirror.term());
-            part.log.syncAfter(0);
-            part.syncedIndex = part.log.end();
+            part.log.open(part.mirror.index(), part.mirror.term());
         }
+        copy.files.sync();
         return copy;
     }
 
@@ -146,16 +142,17 @@ final class Copy {
         return streams;
     }
 
-    Path stateFolder(long number) {
-        return folder.resolve("state-" + number);
+    TwinFile stateFolder(long number) {
+        return files.resolve("state-" + number);
     }
 
     /** Reads the checkpoint's snapshots. A group that has none starts with its log. */
     void load() throws IOException {
         for (Part part : parts.values()) {
-            Path file = stateFolder(checkpointNumber).resolve(part.group);
-            if (Files.exists(file)) {
-                try (Disk.File snapshot = FileDisk.reading(file)) {
+            TwinFile file = stateFolder(checkpointNumber).resolve(part.group);
+            if (file.exists()) {
+                file.mend(Copy::checkSnapshot);
+                try (Disk.File snapshot = FileDisk.reading(file.first())) {
                     part.mirror.load(snapshot);
                 }
             }
@@ -167,15 +164,17 @@ final class Copy {
         List<Life> lives = parts.values().stream()
                 .map(part -> new Life(part.group, part.life))
                 .toList();
-        DurableFiles.sync(folder);
-        RecordFile.write(folder.resolve(CHECKPOINT), Checkpoint.class, new Checkpoint(number, lives));
+        files.sync();
+        for (Path file : files.resolve(CHECKPOINT).both()) {
+            RecordFile.write(file, Checkpoint.class, new Checkpoint(number, lives));
+        }
     }
 
     /** Applies at most a piece of each log, as far as the groups' waits for each other allow. Returns whether any has moved. */
     boolean advance() throws IOException {
         Map<Part, LogPiece> pieces = new LinkedHashMap<>();
         for (Part part : parts.values()) {
-            if (part.mirror.index() < part.syncedIndex) {
+            if (part.mirror.index() < part.log.lastIndex()) {
                 pieces.put(part, part.cursor.after(part.mirror.index()));
             }
         }
@@ -232,7 +231,7 @@ final class Copy {
     /** That of the fullest log or stream. */
     long mostBytes() {
         return Stream.<Reel<?>>concat(
-                        streams.values().stream(), parts.values().stream().map(part -> part.log))
+                        streams.values().stream(), parts.values().stream().map(part -> part.log.pieces))
                 .mapToLong(Reel::bytes)
                 .max()
                 .orElse(0);
@@ -240,6 +239,12 @@ final class Copy {
 
     void discard() {
         parts.values().forEach(part -> part.state.machine().discard());
+    }
+
+    private static void checkSnapshot(Path file) throws IOException {
+        try (Disk.File snapshot = FileDisk.reading(file)) {
+            SnapshotFile.open(snapshot).image().transferTo(OutputStream.nullOutputStream());
+        }
     }
 
     private long receivedId(String stream) {
@@ -271,7 +276,7 @@ final class Copy {
             Reel<Block> reel = streams.get(next.getKey());
             if (reel == null) {
                 // Whatever an earlier run wrote beyond the checkpoint is written again.
-                reel = Reel.ofStream(folder.resolve(next.getKey()));
+                reel = Reel.ofStream(files.resolve(next.getKey()));
                 reel.resume(next.getValue().after().id());
             }
             reel.append(next.getValue());

@@ -47,8 +47,8 @@ public final class FinalCut implements AutoCloseable {
     private final Set<Identity> revoked = new LinkedHashSet<>();
     private Map<String, List<Block>> caused = Map.of();
 
-    /** Replays the logs as far as they agree. */
-    public FinalCut(KeeperFolder folder, Consumer<String> report) throws IOException {
+    /** Replays the logs as far as they agree. {@code givenUp} names the lost parts of logs that the operator accepts, as GROUP:ENTRY. */
+    public FinalCut(KeeperFolder folder, Set<String> givenUp) throws IOException {
         copy = Copy.open(folder.promotable()
                 .orElseThrow(() -> new KestrelException(
                         folder.keeper().name() + " has no whole copy of the cluster, so its site cannot be promoted")));
@@ -56,9 +56,7 @@ public final class FinalCut implements AutoCloseable {
                 .mapToLong(group -> group.life() / Epoch.FIRST_LIFE)
                 .max()
                 .orElseThrow();
-        for (Copy.Part part : copy.parts.values()) {
-            endAtDamage(part, report);
-        }
+        requireLossesAccepted(folder.keeper().name(), givenUp);
         copy.advanceToTheEnd();
         if (!copy.flaw().isEmpty()) {
             throw new KestrelException("what can be read of " + copy.folder + " is no cut: " + copy.flaw());
@@ -66,7 +64,7 @@ public final class FinalCut implements AutoCloseable {
         for (Copy.Part part : copy.parts.values()) {
             cut.put(part.group, part.state.positions());
             for (long index = part.mirror.index();
-                    index < part.syncedIndex;
+                    index < part.log.lastIndex();
                     index = part.cursor.after(index).lastIndex()) {
                 part.mirror.forEachUnapplied(
                         part.cursor.after(index), command -> noteLost(part.group, LogCommand.CODEC.decode(command)));
@@ -222,23 +220,18 @@ public final class FinalCut implements AutoCloseable {
         return matching == null ? 0 : matching.received(orders).id();
     }
 
-    private static void endAtDamage(Copy.Part part, Consumer<String> report) {
-        long index = part.mirror.index();
-        try {
-            while (index < part.syncedIndex) {
-                index = part.cursor.after(index).lastIndex();
-            }
-        } catch (IOException e) {
-            report.accept(restIsLost(part) + e.getMessage());
-            part.syncedIndex = index;
+    private void requireLossesAccepted(String keeper, Set<String> givenUp) {
+        Map<String, String> losses = new TreeMap<>();
+        for (Copy.Part part : copy.parts.values()) {
+            part.log.loss().ifPresent(loss -> losses.put(part.group + ":" + (part.log.lastIndex() + 1), loss));
         }
-        if (part.log.wasCut()) {
-            report.accept(restIsLost(part) + "it is damaged or half written after " + part.log.end());
+        if (!givenUp.containsAll(losses.keySet())) {
+            throw new KestrelException("at " + keeper + ", " + String.join("; ", losses.values())
+                    + ". They may hold confirmed withdrawals and revocations, which a promotion would undo."
+                    + "\nIf the other site can be started, start it and the keeper, which fetches them again."
+                    + " Otherwise give them up with --accept-lost-log " + String.join(",", losses.keySet()));
         }
-    }
-
-    private static String restIsLost(Copy.Part part) {
-        return "WARNING: the rest of the log of " + part.group + " is lost, with any withdrawals in it: ";
+        losses.values().forEach(loss -> lostChanges.add("LOST, with any withdrawals and revocations: " + loss));
     }
 
     private void noteLost(String group, LogCommand command) {

@@ -127,6 +127,8 @@ public final class Keeper {
                         .map(each -> new NodeStatus.Input(
                                 each.getKey(), new Position(each.getValue(), 0), new Epoch(config.id(), 0, 0), 0))
                         .toList();
+        Stream<String> losses =
+                now == null ? Stream.of() : now.copy.parts.values().stream().flatMap(part -> part.log.loss().stream());
         boolean promotable = keptMs != 0;
         return NodeStatus.withoutLog(
                         folder.keeper().name(),
@@ -134,7 +136,7 @@ public final class Keeper {
                         promotable ? "" : "it has no whole copy yet: " + doing,
                         recorded)
                 .withPromotions(config.sites().promotions())
-                .withAlarms(alarms)
+                .withAlarms(Stream.concat(alarms.stream(), losses).toList())
                 .withHealth(promotable ? doing : "", 0)
                 .withStandbyLag(
                         now != null && now.isCurrent() ? now.lagMs : Math.max(0, platform.epochMillis() - keptMs));
@@ -151,11 +153,17 @@ public final class Keeper {
         Optional<Path> last = folder.resumable();
         try {
             if (promotable.isPresent()) {
+                Copy.checkpointIn(promotable.get());
                 keptMs = Files.getLastModifiedTime(promotable.get().resolve(Copy.CHECKPOINT))
                         .toMillis();
             }
             if (last.isPresent()) {
-                return new Pursuit(Copy.open(last.get()), true, last.equals(promotable));
+                Copy copy = Copy.open(last.get());
+                for (Copy.Part part : copy.parts.values()) {
+                    part.log.loss().ifPresent(loss -> platform.log(loss + "; fetching them again"));
+                    part.log.resume();
+                }
+                return new Pursuit(copy, true, last.equals(promotable));
             }
         } catch (IOException | IllegalArgumentException e) {
             platform.log("seeding a new copy, because the last cannot be read: " + e.getMessage());
@@ -166,7 +174,7 @@ public final class Keeper {
 
     private Pursuit seed(List<String> groups) throws IOException {
         Copy copy = new Copy(folder.newCopy(), groups);
-        Files.createDirectory(copy.stateFolder(0));
+        Files.createDirectory(copy.stateFolder(0).first());
         return new Pursuit(copy, false, false);
     }
 
@@ -208,7 +216,8 @@ public final class Keeper {
 
         void start() {
             for (Copy.Part part : copy.parts.values()) {
-                Path snapshot = loaded ? null : copy.stateFolder(0).resolve(part.group);
+                Path snapshot =
+                        loaded ? null : copy.stateFolder(0).resolve(part.group).first();
                 pullers.add(new Puller(
                         platform, writer, part, snapshot, config.members(part.group), key, cause -> end = cause));
             }

@@ -67,15 +67,21 @@ public record KeeperFolder(NodeConfig keeper) {
     }
 
     void markPromotable(Path copy) throws IOException {
-        DurableFiles.write(copy.resolve(PROMOTABLE), "");
+        for (Path file : TwinFile.ofCopy(copy).resolve(PROMOTABLE).both()) {
+            DurableFiles.write(file, "");
+        }
         deleteAllBut(List.of(copy));
     }
 
     /** From now on it is neither resumed nor promoted. */
     void condemn(Path copy) throws IOException {
-        Files.deleteIfExists(copy.resolve(PROMOTABLE));
-        Files.deleteIfExists(copy.resolve(Copy.CHECKPOINT));
-        DurableFiles.sync(copy);
+        TwinFile.ofCopy(copy).resolve(PROMOTABLE).delete();
+        for (Path folder : TwinFile.ofCopy(copy).both()) {
+            if (Files.isDirectory(folder)) {
+                Files.deleteIfExists(folder.resolve(Copy.CHECKPOINT));
+                DurableFiles.sync(folder);
+            }
+        }
     }
 
     private void deleteAllBut(List<Path> kept) throws IOException {
@@ -89,7 +95,7 @@ public record KeeperFolder(NodeConfig keeper) {
 
     private Optional<Path> newestWith(String file) throws IOException {
         return copies().stream()
-                .filter(copy -> Files.exists(copy.resolve(file)))
+                .filter(copy -> TwinFile.ofCopy(copy).resolve(file).exists())
                 .reduce((older, newer) -> newer);
     }
 

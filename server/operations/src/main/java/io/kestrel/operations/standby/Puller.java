@@ -66,8 +66,8 @@ final class Puller implements GroupLink.Listener {
         this.part = part;
         this.snapshot = snapshot;
         this.onUseless = onUseless;
-        lastIndex = part.syncedIndex;
-        lastTerm = part.lastTerm;
+        lastIndex = part.log.lastIndex();
+        lastTerm = part.log.lastTerm();
         nextAskNs = platform.nanoTime();
         asOfNs = nextAskNs;
         link = new GroupLink(platform, members, key, this);
@@ -157,7 +157,7 @@ final class Puller implements GroupLink.Listener {
         if (piece.end() == LogPiece.End.NOTHING_YET && horizons.size() < MOST_HORIZONS) {
             horizons.add(new Lag.Horizon(lastIndex, sentNs));
         }
-        if (piece.lastIndex() > piece.afterIndex()) {
+        if (piece.lastIndex() > piece.afterIndex() || part.log.lacksAnUnknownRest()) {
             nextAskNs = piece.end() == LogPiece.End.MORE ? sentNs : nextAskNs;
             unwritten.add(piece);
             write();
@@ -171,18 +171,10 @@ final class Puller implements GroupLink.Listener {
         List<LogPiece> pieces = List.copyOf(unwritten);
         unwritten.clear();
         syncing = pieces.size();
-        disk.run(
-                () -> {
-                    for (LogPiece piece : pieces) {
-                        part.log.append(piece);
-                    }
-                    part.log.syncAfter(pieces.get(0).afterIndex());
-                    part.syncedIndex = part.log.end();
-                },
-                () -> {
-                    syncing = 0;
-                    write();
-                });
+        disk.run(() -> part.log.append(pieces), () -> {
+            syncing = 0;
+            write();
+        });
     }
 
     private void askForSnapshot(long offset) {
