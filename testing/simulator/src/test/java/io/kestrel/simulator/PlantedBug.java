@@ -130,6 +130,16 @@ enum PlantedBug {
             "pre && !awaitsReplay()",
             "pre",
             () -> new ReplayTest().theElectionWaitsForAFollowersReplayAndOutputFollowsItAtOnce(false)),
+    ELECTED_WHILE_IT_REPLAYS(
+            "replication/raft/Candidate",
+            "candidacy.isReplaying()",
+            "false",
+            () -> new ReplayTest().aMemberThatReplaysAndHasTheLongerLogIsNotElectedBesideOneThatIsReady()),
+    SNAPSHOT_WITHOUT_A_DIGEST(
+            "replication/raft/Applier",
+            "snapshot.index() > 0 &&",
+            "false &&",
+            () -> new HeldOutputTest().itReachesTheMembersThatWaitForIt(true)),
     ELECTED_BESIDE_A_VOTER_THAT_LAGS(
             "replication/raft/Candidate",
             "tutor.examine(from, vote) ||",

@@ -245,6 +245,33 @@ class ReplayTest {
     }
 
     @Test
+    void aMemberThatReplaysAndHasTheLongerLogIsNotElectedBesideOneThatIsReady() {
+        scenario.snapshot(current);
+        scenario.isolateFromPeers(current);
+        scenario.exchange.traders().send(5);
+        scenario.world.runFor(50 * World.MILLIS);
+        assertThat(scenario.statusOf(replaying).lastIndex())
+                .isGreaterThan(scenario.statusOf(current).lastIndex());
+        scenario.group("oms-1").hosts().forEach(SimHost::crash);
+        scenario.world.network().mendAll();
+        scenario.forgetHistory();
+        replaying.host().setStepNs(SLOW_STEP_NS);
+
+        List.of(replaying.host(), current.host()).forEach(SimHost::start);
+
+        requireOutputRightAfterALateElection();
+    }
+
+    @Test
+    void aLeaderThatIsToldToStopBesideAReplayHasNobodyElectedEarly() {
+        restartSlowly(false);
+
+        leader.stop();
+
+        requireOutputRightAfterALateElection();
+    }
+
+    @Test
     void aSnapshotOfAStateThatWasComparedWaitsForOneOtherReplayAndNoLonger() {
         scenario.waitSeconds(1);
         // With no gateway there are no leases, and so the state stays as it is.
@@ -444,6 +471,17 @@ class ReplayTest {
 
     private boolean wasElected(SimReplica replica) {
         return scenario.logOf(replica).stream().anyMatch(line -> line.startsWith("elected"));
+    }
+
+    private void requireOutputRightAfterALateElection() {
+        long startNs = scenario.world.nowNs();
+        scenario.exchange.await("an election", () -> wasElected(current) || wasElected(replaying));
+        assertThat(scenario.world.nowNs() - startNs).as("the replay").isGreaterThan(2 * World.SECONDS);
+        assertThat(scenario.world.runUntil(
+                        () -> scenario.group("oms-1").leader().isPresent(), World.SECONDS))
+                .as("the winner serves")
+                .isTrue();
+        finish();
     }
 
     private void requireNeverLeads(SimReplica diverged, int waitSeconds) {

@@ -103,7 +103,7 @@ final class Candidacy {
 
     /**
      * A member that stands has replayed its log. If it lacks only the end of this node's, it cannot win, and the soonest
-     * way to output is for this node to win, send it the rest and hand over.
+     * way to output is for this node to win, send it the rest and hand over. It wins only if a majority is ready without it.
      */
     void onRivalRefused(long rivalsLastIndex, long nowNs) {
         if (!applier.isFarFromEnd(rivalsLastIndex)) {

@@ -22,6 +22,7 @@ final class Candidate implements Role {
     private final History history;
     private final Peers peers;
     private final Roles roles;
+    private final Candidacy candidacy;
     private final Tutor tutor;
     private final long campaign;
     private final Map<String, PeerMessage.Standing> preVotes = new HashMap<>();
@@ -30,6 +31,7 @@ final class Candidate implements Role {
     /** Voters that are not at the log's addresses, and so count only among all. */
     private final Set<String> elsewhere = new HashSet<>();
 
+    /** The voters that could not soon confirm a leader's state, and this node while it could not. */
     private final Set<String> replaying = new HashSet<>();
 
     private @Nullable Member rival;
@@ -39,12 +41,20 @@ final class Candidate implements Role {
     private long nextAskNs;
     private long deadlineNs;
 
-    Candidate(Platform platform, ReplicaSettings settings, History history, Peers peers, Roles roles, Tutor tutor) {
+    Candidate(
+            Platform platform,
+            ReplicaSettings settings,
+            History history,
+            Peers peers,
+            Roles roles,
+            Candidacy candidacy,
+            Tutor tutor) {
         this.platform = platform;
         this.settings = settings;
         this.history = history;
         this.peers = peers;
         this.roles = roles;
+        this.candidacy = candidacy;
         this.tutor = tutor;
         this.campaign = platform.random().nextLong();
         this.deadlineNs = platform.nanoTime() + roles.electionWaitNs();
@@ -57,6 +67,7 @@ final class Candidate implements Role {
 
     @Override
     public void poll(long nowNs) {
+        noteReplay(settings.name(), candidacy.isReplaying());
         if (pre && !awaitsReplay() && isEnough(preVotes)) {
             byAll = !isMajority(preVotes);
             roles.noteElection(byAll);
@@ -109,13 +120,17 @@ final class Candidate implements Role {
                 elsewhere.add(from);
             }
             if (vote.granted()) {
-                if (tutor.examine(from, vote) || vote.replaying()) {
-                    replaying.add(from);
-                } else {
-                    replaying.remove(from);
-                }
+                noteReplay(from, tutor.examine(from, vote) || vote.replaying());
                 (pre ? preVotes : votes).put(from, vote.voter());
             }
+        }
+    }
+
+    private void noteReplay(String member, boolean replays) {
+        if (replays) {
+            replaying.add(member);
+        } else {
+            replaying.remove(member);
         }
     }
 

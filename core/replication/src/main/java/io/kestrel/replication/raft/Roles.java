@@ -145,7 +145,7 @@ final class Roles {
     Candidate campaign() {
         campaigns++;
         Candidate candidate =
-                new Candidate(platform, settings, history, peers, this, new Tutor(history, peers, applier));
+                new Candidate(platform, settings, history, peers, this, candidacy, new Tutor(history, peers, applier));
         role = candidate;
         return candidate;
     }

@@ -91,7 +91,7 @@ final class Succession {
         return chosen.isPresent()
                 ? ""
                 : (name.isEmpty() ? "no member is" : name + " is not")
-                        + " an admitted follower that is keeping up and has room on its disk";
+                        + " an admitted follower that is keeping up and has room on its disk, with a majority that keeps up too";
     }
 
     /** Digests come by the links that followers dial, which a leader can be elected without. */
@@ -132,9 +132,11 @@ final class Succession {
 
     /** Whether it has also applied nearly as much as this node. Output waits for that, and not only for the commit. */
     boolean canConfirm(Progress follower) {
-        return isHealthy(follower)
-                && follower.fitness.appliedIndex() >= 0
-                && backlogNs(follower) < applier.backlogNs() + MOST_LAG_NS;
+        return lagsLessThan(follower, applier.backlogNs() + MOST_LAG_NS);
+    }
+
+    private boolean lagsLessThan(Progress follower, long mostNs) {
+        return isHealthy(follower) && follower.fitness.appliedIndex() >= 0 && backlogNs(follower) < mostNs;
     }
 
     /** What each follower that could take over now has just said of its reach. */
@@ -309,7 +311,18 @@ final class Succession {
                 && peers.link(follower.name) != null
                 && follower.fitness.appliedIndex() >= 0
                 && !follower.fitness.diskStuck()
-                && (isHeldUp() || follower.fitness.disk().compareTo(candidacy.ownDiskPressure()) <= 0);
+                && (isHeldUp() || follower.fitness.disk().compareTo(candidacy.ownDiskPressure()) <= 0)
+                && wouldBeConfirmed(follower);
+    }
+
+    /** A handover has no pre-vote, which would have waited until a majority could compute the heir's state. */
+    private boolean wouldBeConfirmed(Progress follower) {
+        long mostNs = backlogNs(follower) + MOST_LAG_NS;
+        int ready = !candidacy.retiring && applier.backlogNs() < mostNs ? 1 : 0;
+        for (int i = 0; i < followers.size(); i++) {
+            ready += lagsLessThan(followers.get(i), mostNs) ? 1 : 0;
+        }
+        return ready >= history.membership.majority();
     }
 
     private boolean isHeldUp() {
