@@ -51,7 +51,7 @@ rm -r "$folder/data/ledger-1"
 ip address del 10.9.0.2/32 dev lo
 restore new --bus-lost --accept-data-loss --generation 3 --write-plan "$folder/stale"
 restore new --bus-lost --accept-data-loss --generation 4 --write-plan "$folder/plan"
-restore new --plan "$folder/plan" 2>&1 || echo "restore exited with $?"
+restore new --plan "$folder/plan"
 ip address add 10.9.0.2/32 dev lo
 # Now both ledgers are on this host.
 restore new --plan "$folder/plan"

@@ -12,6 +12,18 @@ public interface Image {
      */
     boolean writeTo(ByteBuffer chunk);
 
+    /** This one's bytes, and then another's. */
+    default Image then(Image next) {
+        boolean[] inNext = {false};
+        return chunk -> {
+            if (inNext[0]) {
+                return next.writeTo(chunk);
+            }
+            inNext[0] = !writeTo(chunk);
+            return true;
+        };
+    }
+
     /** An image of a state that is small enough to encode at once. */
     static Image of(DirectBuffer bytes) {
         int[] position = {0};

@@ -52,7 +52,6 @@ public final class Ledger {
     private final Database database;
     private final RetiredFiles leftovers;
     private final OtherLedgers peers;
-    private final CommonGaps commonGaps;
     private final LedgerPort port;
     private final Tables mending;
     private final Bookkeeping bookkeeping;
@@ -94,7 +93,6 @@ public final class Ledger {
         database = Database.of(config.node(name));
         leftovers = new RetiredFiles(config.node(name), config.id(), database.archive());
         peers = new OtherLedgers(platform, connections::node, leftovers);
-        commonGaps = new CommonGaps(peers);
         this.connections = connections;
         mending = tables();
         bookkeeping = new Bookkeeping(config.node(name), tables(), peers.source());
@@ -212,10 +210,6 @@ public final class Ledger {
         return new Tables(database, config.id());
     }
 
-    CommonGaps commonGaps() {
-        return commonGaps;
-    }
-
     RetiredFiles leftovers() {
         return leftovers;
     }
@@ -310,17 +304,8 @@ public final class Ledger {
 
     private void keepMending(Worker worker) {
         List<Posting> all = List.copyOf(postings.values());
-        boolean allAnswer = peers.allAnswer();
         worker.call(
                 () -> {
-                    if (allAnswer) {
-                        commonGaps.compare(
-                                mending,
-                                all.stream()
-                                        .filter(posting -> posting.mender.hasMetGap())
-                                        .map(posting -> posting.stream)
-                                        .toList());
-                    }
                     if (all.stream().filter(posting -> posting.mender.step()).count() == 0) {
                         LockSupport.parkNanos(MEND_NS);
                     }

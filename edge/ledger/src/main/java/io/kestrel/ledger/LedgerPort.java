@@ -175,8 +175,7 @@ final class LedgerPort implements Link.Listener {
                 long afterId = Math.max(0, read.afterId());
                 Piece piece = tables.in(read.stream(), posted -> posted.read(afterId));
                 return new Answer(
-                        Piece.CODEC.encode(ledger.commonGaps()
-                                .marked(read.stream(), ledger.leftovers().orBetter(piece, read.stream(), afterId))),
+                        Piece.CODEC.encode(ledger.leftovers().orBetter(piece, read.stream(), afterId)),
                         piece instanceof Piece.Missing missing && missing.gap().cause() == Gap.Cause.DAMAGED);
             });
         } else if (query instanceof LedgerCall.AskDaybook ask) {

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
@@ -39,7 +38,6 @@ final class OtherLedgers {
     private final Map<String, PostedExtents> holdings = new HashMap<>();
     private final Map<String, Long> askedNs = new HashMap<>();
 
-    private final AtomicLong arrivals = new AtomicLong();
     private final RetiredFiles leftovers;
     private final long startNs;
 
@@ -55,20 +53,10 @@ final class OtherLedgers {
         Member before = members.put(ledger.name(), ledger.member());
         if (!ledger.member().equals(before)) {
             clients.put(ledger.name(), new LedgerClient(nodes.apply(ledger.member())));
-            arrivals.incrementAndGet();
         }
         if (before == null) {
             keepAsking(ledger.name(), platform.worker("ask-" + ledger.name()));
         }
-    }
-
-    /** Rises whenever a ledger is added or answers again, perhaps with other rows than it had. For any thread. */
-    long arrivals() {
-        return arrivals.get();
-    }
-
-    boolean allAnswer() {
-        return holdings.keySet().containsAll(members.keySet());
     }
 
     /** Nothing, if the ledger did not answer the last time. */
@@ -141,9 +129,6 @@ final class OtherLedgers {
         long beforeNs = platform.nanoTime();
         worker.call(() -> ask(client), answer -> {
             askedNs.put(name, beforeNs);
-            if (answer.isPresent() && !holdings.containsKey(name)) {
-                arrivals.incrementAndGet();
-            }
             answer.ifPresentOrElse(said -> holdings.put(name, said), () -> holdings.remove(name));
             keepAsking(name, worker);
         });

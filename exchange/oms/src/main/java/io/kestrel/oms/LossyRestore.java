@@ -3,8 +3,10 @@ package io.kestrel.oms;
 import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Since;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.replication.Image;
 import io.kestrel.replication.log.Envelope;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -17,18 +19,41 @@ import java.util.List;
  *
  * @param revoked every key that is known to have been revoked since the backup
  * @param claims the broker keys that are known to have claimed their accounts
+ * @param cutoff for the first group's next opening; empty for the others
+ * @param applied whether all but the cutoff is in the image already
  */
-public record LossyRestore(List<Identity> revoked, @Since(6) List<Identity> claims) {
-    public static final Envelope<LossyRestore> ENVELOPE = new Envelope<>(LossyRestore.class);
+public record LossyRestore(
+        List<Identity> revoked, @Since(6) List<Identity> claims, @Since(7) List<Cutoff.Range> cutoff, @Since(7) boolean applied) {
+    /** A replica that passed over the cutoff would write another opening. */
+    public static final Envelope<LossyRestore> ENVELOPE = new Envelope<>(LossyRestore.class, 2);
 
-    /** Reads what is left of an image, which is nothing unless such a restore wrote it. */
-    static void applyRest(InputStream image, OmsState state, BrokerLogins brokers) throws IOException {
-        byte[] rest = image.readAllBytes();
-        if (rest.length > 0) {
-            state.venue.setState(0, TradingState.HALTED);
-            LossyRestore kept = ENVELOPE.read(new ByteArrayInputStream(rest));
-            kept.revoked.forEach(key -> state.revocations.keep(key, state.venue.hasRules3()));
-            kept.claims.forEach(brokers::keepClaim);
+    public LossyRestore(List<Identity> revoked, List<Identity> claims, List<Cutoff.Range> cutoff) {
+        this(revoked, claims, cutoff, false);
+    }
+
+    public LossyRestore(List<Identity> revoked, List<Identity> claims) {
+        this(revoked, claims, List.of());
+    }
+
+    /** Reads what is left of an image, which is nothing unless such a restore wrote it. Returns the cutoff that is yet to be written. */
+    static List<Cutoff.Range> applyRest(InputStream image, OmsState state, BrokerLogins brokers) throws IOException {
+        List<Cutoff.Range> cutoff = List.of();
+        for (InputStream rest = new ByteArrayInputStream(image.readAllBytes()); rest.available() > 0; ) {
+            LossyRestore kept = ENVELOPE.read(rest);
+            if (!kept.applied) {
+                state.venue.setState(0, TradingState.HALTED);
+                kept.revoked.forEach(key -> state.revocations.keep(key, state.venue.hasRules3()));
+                kept.claims.forEach(brokers::keepClaim);
+            }
+            cutoff = kept.cutoff;
         }
+        return cutoff;
+    }
+
+    /** The backup's rules may have no room for a cutoff in the state. So one that is yet to be written follows each image. */
+    static Image append(Image state, List<Cutoff.Range> cutoff) {
+        return cutoff.isEmpty()
+                ? state
+                : state.then(Image.of(ENVELOPE.seal(new LossyRestore(List.of(), List.of(), cutoff, true))));
     }
 }

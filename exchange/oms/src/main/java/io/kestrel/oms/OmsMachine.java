@@ -483,7 +483,7 @@ public final class OmsMachine implements Machine {
             state.startRules2();
             new ListingDraft(state).startRules2();
             opening.start(Change.Cause.START, timeMs);
-        } else if (before < 3 && version >= 3) {
+        } else if (before < 3 && version >= 3 && !state.venue.isRestored()) {
             closings.beginMarks(timeMs);
         }
         if (before < 5 && version >= 5) {
@@ -578,13 +578,13 @@ public final class OmsMachine implements Machine {
 
     @Override
     public Image image() {
-        return state.memory.image();
+        return LossyRestore.append(state.memory.image(), opening.cutoff());
     }
 
     @Override
     public void restore(InputStream image) throws IOException {
         state.restore(image);
-        LossyRestore.applyRest(image, state, sessions.brokers);
+        opening.setCutoff(LossyRestore.applyRest(image, state, sessions.brokers));
         checkRules();
         matching.openStreams();
     }

@@ -10,10 +10,13 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.site.StandbyStatus;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Outcome;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -100,10 +103,7 @@ class RestoredOntoEmptyLedgersTest {
             local.ok("verify");
             long rows = KeeperFaultsTest.number(
                     local.process("ledger-1").node(), "SELECT COUNT(*) FROM changes WHERE name = 'payout'");
-            KnownBug.expectFailure(
-                    "crate-2",
-                    "the payout's rows",
-                    () -> assertThat(rows).as("the payout's rows").isPositive());
+            assertThat(rows).as("the payout's rows").isPositive();
         }
     }
 
@@ -127,7 +127,7 @@ class RestoredOntoEmptyLedgersTest {
     }
 
     @Test
-    void norWhenOnlyThePlanShowsWhatWasGivenUp(@TempDir Path dir) throws IOException {
+    void norWhenNoLedgerAndNoPlanShowsWhatWasGivenUp(@TempDir Path dir) throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
             String restoresDay = restoreTheOlderOfTwoBackups(local, dir);
             List<String> given = local.ok(restoresDay);
@@ -137,10 +137,7 @@ class RestoredOntoEmptyLedgersTest {
                 new Disks(local, dir).erase(ledger);
             }
 
-            Path plan = local.dir().resolve("generations/2.plan");
-            Files.move(plan, dir.resolve("plan"));
-            local.run("restore --record-only --from " + dir.resolve("new")).failedWith(1, "no ledger shows which rows");
-            Files.move(dir.resolve("plan"), plan);
+            Files.delete(local.dir().resolve("generations/2.plan"));
             local.ok("restore --record-only --from " + dir.resolve("new"));
             local.ok("restore --record-only --from " + dir.resolve("since"));
             local.ok("up");
@@ -150,7 +147,7 @@ class RestoredOntoEmptyLedgersTest {
     }
 
     @Test
-    void norWhenThatIsThePlanOfAPromotion(@TempDir Path dir) throws IOException {
+    void norAfterAPromotion(@TempDir Path dir) throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
             local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
             // It is confirmed only once the standby has it.
@@ -200,7 +197,7 @@ class RestoredOntoEmptyLedgersTest {
     }
 
     @Test
-    void noEntryIsPrintedBehindAGapThatARestoreHasExcused(@TempDir Path dir) throws IOException {
+    void noEntryIsPrintedBehindAGapThatARestoreHasFound(@TempDir Path dir) throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
             local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
             local.ok("backup --hold-ms 1000 --to " + dir.resolve("old"));
@@ -215,7 +212,10 @@ class RestoredOntoEmptyLedgersTest {
             local.ok("restore --accept-data-loss --from " + dir.resolve("old"));
             local.ok("up");
 
-            local.run(statementOfADayThatEndsNow()).failedWith(1, "the balances depend on IDs");
+            assertThat(local.ok(statementOfADayThatEndsNow()))
+                    .anyMatch(line -> line.contains(",in,"))
+                    .noneMatch(line -> line.contains("payout") || line.contains(",restore,"));
+            local.ok("verify");
         }
     }
 
@@ -251,7 +251,8 @@ class RestoredOntoEmptyLedgersTest {
             local.ok("await ledger-1");
 
             List<String> again = local.ok(restoresDay);
-            KnownBug.expectFailure("truss-4", "wire", () -> assertThat(again).isEqualTo(given));
+            assertThat(again).isEqualTo(given);
+            local.ok("verify");
         }
     }
 
@@ -287,7 +288,7 @@ class RestoredOntoEmptyLedgersTest {
             local.ok("await ledger-west-2");
 
             List<String> again = local.ok(restoresDay);
-            KnownBug.expectFailure("truss-5", "wire", () -> assertThat(again).isEqualTo(given));
+            assertThat(again).isEqualTo(given);
         }
     }
 
@@ -317,7 +318,7 @@ class RestoredOntoEmptyLedgersTest {
             local.ok("up");
 
             List<String> again = local.ok(restoresDay);
-            KnownBug.expectFailure("truss-7", "payout", () -> assertThat(again).isEqualTo(given));
+            assertThat(again).isEqualTo(given);
         }
     }
 
@@ -359,9 +360,86 @@ class RestoredOntoEmptyLedgersTest {
             local.ok("restore --accept-data-loss --from " + dir.resolve("old"));
             local.ok("up");
 
-            String day = local.run(statementOfADayThatEndsNow()).out();
-            KnownBug.expectFailure(
-                    "corbel-2", ",-700,-700", () -> assertThat(day).doesNotContain(",-700,-700"));
+            String day = String.join("\n", local.ok(statementOfADayThatEndsNow()));
+            assertThat(day).contains("stock-1").doesNotContain(",-700,-700");
+            local.ok("verify");
+        }
+    }
+
+    @Test
+    void noTradeIsPrintedWithoutTheDepositThatPaidForIt(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            local.ok("deposit --account 2 --asset 1 --amount 7 --id stock");
+            local.ok("deposit --account 1 --asset 0 --amount 1 --id in");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("old"));
+            local.ok("verify");
+            NodeConfig ledger = local.process("ledger-1").node();
+            long changeId = KeeperFaultsTest.number(ledger, "SELECT id FROM change_cursors");
+            // A ledger posts each stream by itself, so this holds back only the changes.
+            execute(ledger, "CREATE TRIGGER held BEFORE INSERT ON changes BEGIN SELECT RAISE(ABORT, 'held'); END");
+            local.ok("deposit --account 1 --asset 0 --amount 700 --id cash");
+            try (Cluster cluster = local.open();
+                    var maker = new TestTrader(cluster, cluster.tradeKey(2));
+                    var taker = new TestTrader(cluster, cluster.tradeKey(1))) {
+                assertThat(maker.sell(1, 100, 7)).isEqualTo(Outcome.ACCEPTED);
+                assertThat(taker.buy(1, 100, 7)).isEqualTo(Outcome.ACCEPTED);
+            }
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> KeeperFaultsTest.number(ledger, "SELECT COUNT(*) FROM trades") > 0))
+                    .isTrue();
+            local.ok("down");
+            assertThat(KeeperFaultsTest.number(ledger, "SELECT id FROM change_cursors"))
+                    .isEqualTo(changeId);
+            execute(ledger, "DROP TRIGGER held");
+            for (String node : List.of("oms-1-a", "matching-1-a", "bus-1-a")) {
+                new Disks(local, dir).erase(node);
+            }
+            local.ok("restore --bus-lost --accept-data-loss --generation 2 --from " + dir.resolve("old"));
+            local.ok("up");
+            local.ok("repair-bus --consumers-from " + dir.resolve("old"));
+
+            assertThat(local.ok(statementOfADayThatEndsNow()))
+                    .anyMatch(line -> line.contains(",in,"))
+                    .noneMatch(line -> line.contains(",-699"));
+            local.ok("verify");
+        }
+    }
+
+    @Test
+    void aLedgerWithNoCountOfMovesBringsBackNothingThatAPromotionGaveUp(@TempDir Path dir) throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby")) {
+            local.ok("deposit --account 1 --asset 0 --amount 1000 --id in");
+            local.ok("withdraw --account 1 --asset 0 --amount 300 --id payout");
+            local.ok("stop keeper-standby");
+            local.ok("deposit --account 1 --asset 0 --amount 555 --id given-up");
+            awaitChange(local, "ledger-1", "name = 'given-up'");
+            NodeConfig old = local.process("ledger-1").node();
+            local.ok("down");
+            local.ok(SitesTest.PROMOTE + "standby");
+            String promotionsDay = statementOfADayThatEndsNow();
+            List<String> given = local.ok(promotionsDay);
+            assertThat(given).anyMatch(line -> line.contains("payout")).noneMatch(line -> line.contains("given-up"));
+
+            // As on a rebuilt host whose ledger last ran 0.5.0.
+            local.ok("down");
+            Files.delete(local.dir().resolve("generations/ledger-1.moves"));
+            Files.delete(old.dataDir().resolve("moves"));
+            local.ok("up");
+            switchOver(local, "primary");
+            awaitChange(local, "ledger-1", "name = 'given-up'");
+
+            assertThat(local.ok(promotionsDay)).isEqualTo(given);
+            local.ok("verify");
+        }
+    }
+
+    private static void execute(NodeConfig ledger, String command) throws IOException {
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + ledger.dataDir().resolve("ledger.db"));
+                Statement statement = connection.createStatement()) {
+            statement.execute(command);
+        } catch (SQLException e) {
+            throw new IOException(e);
         }
     }
 

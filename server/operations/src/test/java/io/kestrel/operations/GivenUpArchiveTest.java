@@ -18,7 +18,6 @@ import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.Writer;
-import io.kestrel.testkit.KnownBug;
 import io.kestrel.testkit.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,17 +85,6 @@ class GivenUpArchiveTest {
         Files.delete(dir.resolve("generations/ledger-1.moves"));
 
         assertThat(readAfterAStart()).isEqualTo(new Piece.End(0, ""));
-    }
-
-    /** Release 0.5.0 keeps no count of moves in a ledger's folder. */
-    @Test
-    void alsoIfThoseDisksHaveNoCountOfMoves() throws IOException {
-        move(true);
-        Files.delete(dir.resolve("generations/ledger-1.moves"));
-        Files.delete(ledger.dataDir().resolve("moves"));
-
-        Piece first = readAfterAStart();
-        KnownBug.expectFailure("crate-3", "Held[", () -> assertThat(first).isEqualTo(new Piece.End(0, "")));
     }
 
     @Test

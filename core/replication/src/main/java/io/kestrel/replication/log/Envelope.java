@@ -17,13 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A stored record: checksum, length, format version, then the fields. */
 public final class Envelope<T> {
-    private static final int VERSION = 1;
     private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
     private final Codec<T> codec;
+    private final int format;
 
     public Envelope(Class<T> type) {
+        this(type, 1);
+    }
+
+    /** It reads the earlier formats too. Raise the number when a release that passed over a new field would go wrong. */
+    public Envelope(Class<T> type, int format) {
         codec = Codec.of(type);
+        this.format = format;
     }
 
     public DirectBuffer seal(T value) {
@@ -42,7 +48,7 @@ public final class Envelope<T> {
             out.u8(0);
         }
         UnsafeBuffer sealed =
-                new UnsafeBuffer(codec.write(value, out.u8(VERSION), version).view());
+                new UnsafeBuffer(codec.write(value, out.u8(format), version).view());
         sealed.putInt(Integer.BYTES, sealed.capacity() - PREFIX_BYTES);
         sealed.putInt(0, Checksum.extend(0, sealed, Integer.BYTES, sealed.capacity() - Integer.BYTES));
         return sealed;
@@ -68,9 +74,9 @@ public final class Envelope<T> {
         }
         Reader in = new Reader().wrap(bytes, offset + PREFIX_BYTES, length);
         int version = in.u8();
-        if (version != VERSION) {
+        if (version < 1 || version > format) {
             throw new IllegalStateException(
-                    "the data has format " + version + ", and this release reads format " + VERSION);
+                    "the data has format " + version + ", and this release reads format " + format);
         }
         return codec.read(in);
     }

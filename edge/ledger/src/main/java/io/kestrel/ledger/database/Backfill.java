@@ -7,11 +7,13 @@ import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Function;
 
 /** Writes one stream straight to a stopped ledger's database, for a restore. It never takes a sound row away. */
 public final class Backfill implements AutoCloseable {
@@ -55,9 +57,7 @@ public final class Backfill implements AutoCloseable {
             Piece own = tables.in(stream, posted -> posted.read(fromId));
             Piece next = own instanceof Piece.Held ? own : other.read(stream, fromId);
             if (next instanceof Piece.Missing missing) {
-                skipTo(
-                        missing.gap().to(),
-                        missing.gap().cause() == Gap.Cause.RESTORE ? Gap.Cause.RESTORE : Gap.Cause.UNPROVED);
+                passOver(missing.gap());
                 id = missing.gap().to().id();
             } else if (next instanceof Piece.Held held
                     && !(own instanceof Piece.End && !held.block().after().equals(cursor()))) {
@@ -71,26 +71,30 @@ public final class Backfill implements AutoCloseable {
         }
     }
 
-    /** Moves the cursor beyond a gap. If a restore made that gap, whatever the database lacks of it is not lost. */
-    public void passOver(Gap gap) throws SQLException {
-        skipTo(gap.to(), gap.cause());
-        excuse(gap);
-    }
-
-    /** See {@link Gaps#excuse}. */
-    public void excuse(Gap gap) throws SQLException {
-        tables.in(stream, posted -> posted.excuse(gap));
+    /** Moves the cursor beyond another copy's gap. */
+    public void passOver(Gap theirs) throws SQLException {
+        skip(cursor -> Gaps.between(cursor, theirs.to(), theirs));
+        if (theirs.cause().isRestore()) {
+            tables.in(stream, posted -> posted.adoptCause(theirs));
+        }
     }
 
     /** Records a gap up to this position, unless the cursor is there already. */
     public void skipTo(Position position) throws SQLException {
-        skipTo(position, Gap.Cause.RESTORE);
+        skip(cursor -> Gaps.between(cursor, position));
     }
 
-    public void skipTo(Position position, Gap.Cause cause) throws SQLException {
-        Position cursor = cursor();
-        if (cursor.id() < position.id()) {
-            require(tables.in(stream, posted -> posted.skip(new Gap(cursor, position, cause))), cursor);
+    /** The same for rows from before a backup that has no record, which the operator has agreed to do without. */
+    public void giveUpThrough(Position position) throws SQLException {
+        skip(cursor -> Generations.isStart(position.id())
+                ? Gaps.between(cursor, position)
+                : new Gap(cursor, position, Gap.Cause.RESTORE));
+    }
+
+    private void skip(Function<Position, Gap> fromCursor) throws SQLException {
+        Gap gap = fromCursor.apply(cursor());
+        if (gap.from().id() < gap.to().id()) {
+            require(tables.in(stream, posted -> posted.skip(gap)), gap.from());
         }
     }
 
@@ -105,8 +109,8 @@ public final class Backfill implements AutoCloseable {
                 require(held.block().after().equals(rest.after()), rest.after());
                 id = held.block().last().id();
             } else if (stored instanceof Piece.Missing missing) {
-                // Statements have been given without those rows.
-                id = missing.gap().cause() == Gap.Cause.UNPROVED
+                // It stands in for a cutoff, and statements have been given without those rows.
+                id = missing.gap().cause().isRestore()
                         ? missing.gap().to().id()
                         : tables.in(stream, posted -> posted.replace(missing.gap(), rest));
             } else {

@@ -1,14 +1,30 @@
 package io.kestrel.ledger.database;
 
 import io.kestrel.ledger.record.Gap;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 
-/** One stream's stored gaps. */
+/**
+ * One stream's stored gaps. A restore by 0.6.0 or earlier wrote no cutoff, and the {@link Gap.Cause#isRestore cause} of its gap stands
+ * in for one. That holds only for the ID at which that gap starts, so no other gap gets such a cause.
+ */
 record Gaps(Connection connection, String table, int omsGroup) {
+    /** A gap of which nothing else is known. */
+    static Gap between(Position from, Position to) {
+        return new Gap(from, to, Generations.isStart(to.id()) ? Gap.Cause.JUMP : Gap.Cause.LOST);
+    }
+
+    /** One that overlaps a known gap. */
+    static Gap between(Position from, Position to, Gap known) {
+        return known.cause().isRestore() && known.from().id() == from.id()
+                ? new Gap(from, to, known.cause())
+                : between(from, to);
+    }
+
     void add(Gap gap) throws SQLException {
         if (gap.from().id() < gap.to().id()) {
             Sql.update(
@@ -19,7 +35,7 @@ record Gaps(Connection connection, String table, int omsGroup) {
                     Sql.checksum(gap.from()),
                     gap.to().id(),
                     Sql.checksum(gap.to()),
-                    gap.cause().isRestore() ? gap.cause().name().toLowerCase(Locale.ROOT) : "lost");
+                    gap.cause().name().toLowerCase(Locale.ROOT));
         }
     }
 
@@ -31,27 +47,22 @@ record Gaps(Connection connection, String table, int omsGroup) {
                     "DELETE FROM " + table + " WHERE oms_group = ? AND from_id = ?",
                     omsGroup,
                     gap.from().id());
-            add(new Gap(gap.from(), from, gap.cause()));
-            add(new Gap(to, gap.to(), gap.cause()));
+            add(between(gap.from(), from, gap));
+            add(between(to, gap.to()));
         }
     }
 
-    /**
-     * A ledger that was away takes all that it lacks for lost. This files the part that a restore is known to have passed
-     * over as that, and returns whether there was any.
-     */
-    boolean excuse(Gap known) throws SQLException {
-        boolean any = false;
-        for (Gap gap : known.cause().isRestore() ? overlapping(known.from(), known.to()) : List.<Gap>of()) {
-            if (gap.cause() == Gap.Cause.LOST) {
-                Position from = gap.from().id() < known.from().id() ? known.from() : gap.from();
-                Position to = gap.to().id() > known.to().id() ? known.to() : gap.to();
-                remove(from, to);
-                add(new Gap(from, to, known.cause()));
-                any = true;
+    /** Takes over another copy's gap that stands in for a cutoff, if one here starts at the same ID. Returns whether it did. */
+    boolean adoptCause(Gap theirs) throws SQLException {
+        for (Gap gap : overlapping(theirs.from(), theirs.to())) {
+            if (gap.from().id() == theirs.from().id() && !gap.cause().isRestore()) {
+                Position to = gap.to().id() > theirs.to().id() ? theirs.to() : gap.to();
+                remove(gap.from(), to);
+                add(between(gap.from(), to, theirs));
+                return true;
             }
         }
-        return any;
+        return false;
     }
 
     private List<Gap> overlapping(Position from, Position to) throws SQLException {
@@ -72,6 +83,7 @@ record Gaps(Connection connection, String table, int omsGroup) {
                         switch (String.valueOf(row.getString(5))) {
                             case "restore" -> Gap.Cause.RESTORE;
                             case "unproved" -> Gap.Cause.UNPROVED;
+                            case "jump" -> Gap.Cause.JUMP;
                             default -> Gap.Cause.LOST;
                         }),
                 omsGroup);

@@ -1,10 +1,13 @@
 package io.kestrel.ledger.database;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.ledger.record.Copies;
+import io.kestrel.ledger.record.CountedRecord;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.platform.MalformedException;
+import io.kestrel.protocol.Generations;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,9 +34,12 @@ public final class Mender {
     private volatile boolean wanted;
     private boolean hurried;
     private int lostRanges;
+
+    /** A ledger that did not answer in this pass may have rows before a jump that count. */
+    private boolean awaitsPeer;
+
     private volatile String unmended = "";
     private volatile boolean damaged;
-    private boolean hasMetGap;
 
     public Mender(Tables tables, RecordSource peers, String stream) {
         this.tables = tables;
@@ -49,10 +55,6 @@ public final class Mender {
     /** Whether some of {@link #unmended} is this database's own fault, and not a range that it was never given. */
     public boolean isDamaged() {
         return damaged;
-    }
-
-    public boolean hasMetGap() {
-        return hasMetGap;
     }
 
     /** What the last step has mended; empty if nothing. */
@@ -80,6 +82,7 @@ public final class Mender {
                 wanted = false;
                 found.clear();
                 lostRanges = 0;
+                awaitsPeer = false;
                 endId = tables.in(stream, PostedStream::cursor).id();
             }
             mended = checkNext();
@@ -100,7 +103,7 @@ public final class Mender {
         }
         unmended = found.stream().limit(3).collect(Collectors.joining(", ")) + (found.size() > 3 ? ", and more" : "");
         damaged = found.size() > lostRanges;
-        dueNs = nowNs + Math.max(LEAST_REST_NS, found.isEmpty() ? REST_FACTOR * (nowNs - startNs) : 0);
+        dueNs = nowNs + Math.max(LEAST_REST_NS, found.isEmpty() && !awaitsPeer ? REST_FACTOR * (nowNs - startNs) : 0);
         // The next pass must not be answered from this connection's cache.
         tables.close();
         hurried = false;
@@ -112,7 +115,6 @@ public final class Mender {
     private boolean checkNext() throws SQLException {
         Piece piece = tables.in(stream, posted -> posted.read(id));
         if (piece instanceof Piece.Missing missing) {
-            hasMetGap = true;
             return mend(missing.gap());
         }
         id = piece instanceof Piece.Held held ? held.block().last().id() : endId;
@@ -139,24 +141,50 @@ public final class Mender {
         }
         if (theirs instanceof Piece.Held held) {
             id = tables.in(stream, posted -> posted.replace(gap, held.block()));
-            if (!gap.cause().isRestore()) {
+            if (isFault(gap, afterId, id)) {
                 incident = "damaged or missing rows after ID " + afterId + " were copied from another ledger";
             }
             return true;
         }
-        if (gap.cause() == Gap.Cause.LOST
+        if (gap.cause() != Gap.Cause.DAMAGED
+                && !gap.cause().isRestore()
                 && theirs instanceof Piece.Missing known
-                && tables.in(stream, posted -> posted.excuse(known.gap()))) {
+                && known.gap().cause().isRestore()
+                && tables.in(stream, posted -> posted.adoptCause(known.gap()))) {
             return true;
         }
         id = Math.min(
                 gap.to().id(),
                 theirs instanceof Piece.Missing too ? too.gap().to().id() : Long.MAX_VALUE);
-        if (!gap.cause().isRestore()) {
+        awaitsPeer |= gap.cause() == Gap.Cause.JUMP && !theirs.unanswered().isEmpty() && !isHidden(afterId, id);
+        if (isFault(gap, afterId, id)) {
             lostRanges += gap.cause() == Gap.Cause.LOST ? 1 : 0;
             found.add("IDs " + (afterId + 1) + " to " + id + " are "
                     + gap.cause().name().toLowerCase(Locale.ROOT) + " and no other ledger supplies them");
         }
         return false;
+    }
+
+    /** Whether it is wrong to lack this part of a gap. */
+    private boolean isFault(Gap gap, long afterId, long lastId) {
+        return gap.cause() == Gap.Cause.DAMAGED
+                || (gap.cause() == Gap.Cause.LOST && !Generations.isStart(lastId) && !isHidden(afterId, lastId));
+    }
+
+    private boolean isHidden(long afterId, long lastId) {
+        try {
+            return CountedRecord.forStatements(new Copies(List.of(this::readOwn, peers)))
+                    .hides(stream, afterId, lastId);
+        } catch (KestrelException unreadable) {
+            return false;
+        }
+    }
+
+    private Piece readOwn(String ofStream, long afterId) {
+        try {
+            return tables.in(ofStream, posted -> posted.read(afterId));
+        } catch (SQLException e) {
+            throw new KestrelException(Database.explain(e), e);
+        }
     }
 }

@@ -146,11 +146,11 @@ public final class PostedStream {
         return true;
     }
 
-    /** See {@link Gaps#excuse}. */
-    boolean excuse(Gap known) throws SQLException {
+    /** See {@link Gaps#adoptCause}. */
+    boolean adoptCause(Gap theirs) throws SQLException {
         // SQLite waits for another writer only if the transaction has not yet read.
         Sql.update(connection, "UPDATE " + cursors + " SET id = id WHERE oms_group = ?", omsGroup);
-        return gaps.excuse(known);
+        return gaps.adoptCause(theirs);
     }
 
     /** Puts whatever a block has of a gap or of damaged rows in their place. Returns the last ID that it put. */

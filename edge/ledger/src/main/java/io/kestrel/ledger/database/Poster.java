@@ -161,11 +161,14 @@ public final class Poster implements AutoCloseable {
         try {
             Piece next = peers.read(stream, cursor.id());
             return next instanceof Piece.Held
-                    || (next instanceof Piece.Missing missing
-                            && missing.gap().cause().isRestore());
+                    || (next instanceof Piece.Missing missing && isDueToARestore(missing.gap()));
         } catch (KestrelException away) {
             return false;
         }
+    }
+
+    private static boolean isDueToARestore(Gap gap) {
+        return gap.isJump() || gap.cause().isRestore();
     }
 
     private void gather(StreamReader from) {
@@ -204,20 +207,19 @@ public final class Poster implements AutoCloseable {
 
     /** Waiting for messages that nobody has would stop the venue too. If they turn up, {@link Mender} fills the gap. */
     private void passOver(Piece piece) throws SQLException {
-        Gap.Cause cause = Generations.isStart(trimmed.id()) ? Gap.Cause.RESTORE : Gap.Cause.LOST;
-        Gap theirs = piece instanceof Piece.Missing missing ? missing.gap() : new Gap(cursor, trimmed, cause);
+        Gap theirs = piece instanceof Piece.Missing missing ? missing.gap() : Gaps.between(cursor, trimmed);
         boolean trimmedAway = cursor.id() < trimmed.id();
-        if (!trimmedAway && !theirs.cause().isRestore()) {
+        if (!trimmedAway && !(piece instanceof Piece.Missing && isDueToARestore(theirs))) {
             copyThroughId = 0;
             throw new KestrelException("neither the bus nor another ledger supplies ID " + (cursor.id() + 1));
         }
         // Nothing that follows the start of a generation depends on what came before it.
         String unanswered = piece.unanswered();
-        if (!unanswered.isEmpty() && cause == Gap.Cause.LOST && !theirs.cause().isRestore()) {
+        if (!unanswered.isEmpty() && !Generations.isStart(trimmed.id()) && !isDueToARestore(theirs)) {
             throw new KestrelException("waiting for a ledger that has ID " + (cursor.id() + 1) + ": " + unanswered);
         }
         Gap gap =
-                new Gap(cursor, trimmedAway && trimmed.id() < theirs.to().id() ? trimmed : theirs.to(), theirs.cause());
+                Gaps.between(cursor, trimmedAway && trimmed.id() < theirs.to().id() ? trimmed : theirs.to(), theirs);
         if (tables.in(stream, posted -> posted.skip(gap))) {
             cursor = gap.to();
         }

@@ -19,7 +19,6 @@ public final class Copies implements RecordSource {
     public Piece read(String stream, long afterId) {
         List<String> failures = new ArrayList<>();
         List<Gap> gaps = new ArrayList<>();
-        List<Gap> inAll = new ArrayList<>();
         long lastId = 0;
         int silent = 0;
         for (RecordSource source : sources) {
@@ -30,9 +29,6 @@ public final class Copies implements RecordSource {
                 }
                 if (piece instanceof Piece.Missing missing) {
                     gaps.add(missing.gap());
-                    if (missing.inAll()) {
-                        inAll.add(missing.gap());
-                    }
                 } else if (piece instanceof Piece.End end) {
                     lastId = Math.max(lastId, end.lastId());
                 } else {
@@ -53,7 +49,7 @@ public final class Copies implements RecordSource {
             return new Piece.End(lastId, String.join("; ", failures));
         }
         Gap shortest = shortestOf(gaps);
-        return new Piece.Missing(shortest, String.join("; ", failures), inAll.contains(shortest));
+        return new Piece.Missing(shortest, String.join("; ", failures));
     }
 
     /**

@@ -8,13 +8,13 @@ import java.util.Locale;
 public record Gap(Position from, Position to, Cause cause) {
     /** Why they are missing. */
     public enum Cause {
-        /** A restore passed over them, with the operator's consent. */
+        /** A restore passed over them, with the operator's consent. If that is stored, it stands in for a cutoff, and no backup fills it. */
         RESTORE,
         /** The bus had trimmed them, and no ledger had them. */
         LOST,
         /** Their rows do not give the stream's checksum. This is found by reading, and never stored. */
         DAMAGED,
-        /** As {@link #RESTORE}, but a lost ledger may have had them, and given a statement with them. No backup fills such a gap. */
+        /** As {@link #RESTORE}, but a lost ledger may have had them, and given a statement with them. */
         UNPROVED,
         /** They lead to a new generation's IDs. Only that generation's cutoff can say whether any of them count. */
         JUMP;

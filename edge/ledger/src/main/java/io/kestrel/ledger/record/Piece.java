@@ -27,15 +27,10 @@ public sealed interface Piece {
      * The next message is somewhere in this gap.
      *
      * @param unanswered why some ledgers, which may have it, could not be asked; empty if all were
-     * @param inAll whether every ledger is known to have had this gap when it last ran
      */
     @Tag(2)
     record Missing(
-            Gap gap, @Since(4) String unanswered, @Since(6) boolean inAll) implements Piece {
-        public Missing(Gap gap, String unanswered) {
-            this(gap, unanswered, false);
-        }
-
+            Gap gap, @Since(4) String unanswered) implements Piece {
         public Missing(Gap gap) {
             this(gap, "");
         }

@@ -17,6 +17,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Position;
@@ -98,7 +99,7 @@ abstract class MendingContract extends PostingContract {
         try (Poster poster = new Poster(tables(), bus, new Copies(List.of(peerWith(0), AWAY)), TRADES)) {
             stepUntil(poster, start.id() + 5);
         }
-        assertThat(audit().gaps()).containsExactly(new Gap(Position.START, start, Gap.Cause.RESTORE));
+        assertThat(audit().gaps()).containsExactly(new Gap(Position.START, start, Gap.Cause.JUMP));
     }
 
     @Test
@@ -114,6 +115,54 @@ abstract class MendingContract extends PostingContract {
         }
 
         assertThat(audit().gaps()).containsExactly(jump);
+    }
+
+    @Test
+    void rowsThatACutoffHidesAreNotLostAndAreStoredIfTheyTurnUp() throws SQLException {
+        catchUp(300, 200, peerWith(50));
+        long startId = Generations.start(2);
+        Position start = new Position(startId, 0);
+        try (Tables tables = tables()) {
+            tables.in(Cutoff.STREAM, posted -> posted.skip(Gaps.between(Position.START, start)));
+            Block opening = Histories.changes(
+                    start,
+                    Stream.<Change.Event>of(
+                                    new Change.OpeningStarted(Change.Cause.RESTORE, 1),
+                                    new Cutoff.Range(TRADES, 60, startId, Cutoff.Kind.UNKNOWN).line())
+                            .map(event -> new Change(1, startId, 0, event))
+                            .toList());
+            tables.in(Cutoff.STREAM, posted -> posted.post(List.of(opening)));
+
+            assertThat(mend(tables, peerWith(59))).contains("IDs 60 to 200 are lost");
+            assertThat(mend(tables, peerWith(60))).isEmpty();
+            assertThat(mend(tables, peerWith(300))).isEmpty();
+        }
+        assertThat(audit()).isEqualTo(whole(300));
+    }
+
+    @Test
+    void theGapOfAnEarlierReleasesRestoreTakesNoBackupAndLosesItsCauseIfItIsShortened() throws Exception {
+        postThrough(100);
+        Position start = new Position(Generations.start(2), 0);
+        Gap old = new Gap(GeneratedBus.positionOf(100), start, Gap.Cause.RESTORE);
+        var ledger = new NodeConfig("ledger-1", "ledger", new Address("127.0.0.1", 1), folder, 64, url());
+        try (Backfill backfill = new Backfill(ledger, CLUSTER, TRADES)) {
+            backfill.passOver(old);
+            backfill.post(GeneratedBus.block(Position.START, 150));
+        }
+        assertThat(audit().gaps()).containsExactly(old);
+
+        try (Tables tables = tables()) {
+            assertThat(mend(tables, peerWith(150))).isEmpty();
+        }
+        assertThat(audit().gaps()).containsExactly(new Gap(GeneratedBus.positionOf(150), start, Gap.Cause.JUMP));
+
+        try (Backfill backfill = new Backfill(ledger, CLUSTER, TRADES)) {
+            backfill.passOver(old);
+            assertThat(audit().gaps().get(0).cause()).isEqualTo(Gap.Cause.JUMP);
+            backfill.passOver(new Gap(GeneratedBus.positionOf(150), start, Gap.Cause.UNPROVED));
+            assertThat(audit().gaps().get(0).cause()).isEqualTo(Gap.Cause.UNPROVED);
+        }
     }
 
     @Test
@@ -386,7 +435,8 @@ abstract class MendingContract extends PostingContract {
     }
 
     static RecordSource peerWith(int lastId) {
-        return Histories.sourceOf(Map.of(TRADES, GeneratedBus.block(Position.START, lastId)));
+        return Histories.sourceOf(
+                Map.of(TRADES, GeneratedBus.block(Position.START, lastId), Cutoff.STREAM, Histories.changes(List.of())));
     }
 
     /** Makes one pass, and returns what it could not mend. */

@@ -57,6 +57,9 @@ public final class ChangeWriter {
         if (event instanceof Change.Transferred moved && !moved.reversal().isEmpty()) {
             version = moved.reversal().get(0).bust().auction() ? 6 : 5;
         }
+        if (event instanceof Change.OpeningStarted started && started.cutoffLines() > 0) {
+            version = 7;
+        }
         Change.CODEC.write(new Change(timeMs, trades.lastId(), number, event, marks), changes.begin(), version);
         changes.end();
     }

@@ -6,6 +6,7 @@ import io.kestrel.oms.tables.OmsState;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Instrument;
 import java.math.BigInteger;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class Opening {
     private final ChangeWriter changes;
     private final IntToLongFunction settledThrough;
 
+    private List<Cutoff.Range> cutoff = List.of();
     private long timeMs;
     private int section = SECTIONS.length;
     private int row;
@@ -48,13 +50,25 @@ public final class Opening {
         this.settledThrough = settledThrough;
     }
 
+    /** The next opening begins with it. */
+    public void setCutoff(List<Cutoff.Range> ranges) {
+        cutoff = ranges;
+    }
+
+    /** Empty once it has been written. */
+    public List<Cutoff.Range> cutoff() {
+        return cutoff;
+    }
+
     public void start(Change.Cause cause, long entryTimeMs) {
         timeMs = entryTimeMs;
         section = 0;
         row = 0;
         balances = 0;
         changes.forgetMakerFills();
-        write(new Change.OpeningStarted(cause));
+        write(new Change.OpeningStarted(cause, cutoff.size()));
+        cutoff.forEach(range -> write(range.line()));
+        cutoff = List.of();
         resume();
     }
 

@@ -266,7 +266,13 @@ public final class BrokerLogins {
 
     /** Earlier rules published no claim, and the backup that was taken for the upgrade may lack some. */
     public void startRules6(long timeMs) {
-        claimants().forEach(key -> publish(key, timeMs));
+        if (state.venue.isRestored()) {
+            claims.rows()
+                    .filter(claim -> !revocations.contains(keyOf(claims, claim)))
+                    .forEach(claim -> claims.set(claim, REPORT_ID, KEPT));
+        } else {
+            claimants().forEach(key -> publish(key, timeMs));
+        }
     }
 
     /** A claim takes rights away, so a recovery must see it as it sees a revocation. */

@@ -137,9 +137,14 @@ public final class VenueTable implements Pricing {
         }
     }
 
+    /** While this holds, nothing may be written to the changes, since the restore's opening must begin them. */
+    public boolean isRestored() {
+        return later.get(RESTORED) != 0;
+    }
+
     /** Whether the state has come from a backup since this was last asked. */
     public boolean takeRestored() {
-        boolean was = later.get(RESTORED) != 0;
+        boolean was = isRestored();
         later.set(RESTORED, 0);
         return was;
     }

@@ -3,6 +3,7 @@ package io.kestrel.oms.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.oms.Exchange;
+import io.kestrel.oms.LossyRestore;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.oms.Requests;
 import io.kestrel.oms.TestOms;
@@ -13,6 +14,8 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Cutoff;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -23,9 +26,12 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Terms;
 import io.kestrel.protocol.Writer;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangesTest {
     private static final Instrument PAIR = new Instrument(1, "P", "0.01", "1", 1);
@@ -112,6 +118,28 @@ class ChangesTest {
         assertThat(leadIn(0)).isEmpty();
         assertThat(leadIn(9)).contains(new Change.OpeningStarted(Change.Cause.FORCED_ADMISSION));
         assertThat(leadIn(9)).isEmpty();
+    }
+
+    /** A new leader starts later rules before it opens, and the first rules have no opening at all. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 6})
+    void aCutoffBeginsTheNewGenerationOnceAndOutlastsASnapshotBeforeThat(int rules) throws IOException {
+        oms.startRules(rules);
+        changes();
+        var range = new Cutoff.Range("trades-1", 7, Generations.start(2), Cutoff.Kind.UNKNOWN);
+        oms.restoreWithLoss(new LossyRestore(List.of(), List.of(), List.of(range)));
+        oms.machine.startGeneration(2);
+        while (!oms.stepSnapshot(1 << 20)) {
+            assertThat(changes()).isEmpty();
+        }
+
+        oms.startRules(6);
+
+        Change.Cause cause = rules == 1 ? Change.Cause.START : Change.Cause.RESTORE;
+        assertThat(leadIn(0)).startsWith(new Change.OpeningStarted(cause, 1), range.line());
+        assertThat(leadIn(9))
+                .contains(new Change.OpeningStarted(Change.Cause.FORCED_ADMISSION))
+                .doesNotContain(range.line());
     }
 
     @Test

@@ -166,8 +166,9 @@ class BrokerLoginsTest {
                 .containsExactly(Optional.of(BROKER));
     }
 
-    @Test
-    void theSixthRulesRestateEarlierClaims() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSixthRulesRestateEarlierClaimsButNotBeforeARestoresOpening(boolean restored) {
         TestOms old = Exchange.underRules(5, 1, 1, 3).groupOf(1);
         old.apply(new OmsChange.AddAccounts(KEY));
         long next = old.venue().lastReportId() + 1;
@@ -175,9 +176,18 @@ class BrokerLoginsTest {
         TestStream changes = old.stream("changes-1");
         long before = changes.lastId();
 
-        old.machine.startRules(6, old.timeMs);
+        if (restored) {
+            old.machine.startGeneration(2);
+        }
 
-        assertThat(changes.lastId() - before).as("restated claims").isOne();
+        old.machine.startRules(6, old.timeMs);
+        assertThat(changes.lastId() - before).as("claims restated at once").isEqualTo(restored ? 0 : 1);
+        old.machine.startEra(0, old.timeMs);
+
+        assertThat(TestStream.decode(changes.block(before, changes.lastId()), Change.CODEC::read))
+                .filteredOn(change -> change.event() instanceof Change.Operated done
+                        && BrokerClaim.keyIn(done.action()).isPresent())
+                .hasSize(1);
     }
 
     @Test

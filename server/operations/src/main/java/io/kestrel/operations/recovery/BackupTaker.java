@@ -6,6 +6,8 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.ledger.database.Ledgers;
+import io.kestrel.ledger.record.Blocks;
+import io.kestrel.ledger.record.CountedRecord;
 import io.kestrel.ledger.record.Export;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
@@ -20,6 +22,7 @@ import io.kestrel.platform.Disk;
 import io.kestrel.platform.real.disk.FileDisk;
 import io.kestrel.platform.real.disk.PrivateFiles;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
@@ -236,24 +239,38 @@ public final class BackupTaker {
         Path file = Backup.recordIn(folder, stream.name());
         try (LedgerRecord record = new LedgerRecord(cluster);
                 OutputStream out = create(file)) {
-            for (Gap gap : Export.write(notingSilence(record), stream.name(), stream.after(), out)) {
-                if (!gap.isJump()) {
-                    progress.accept(
-                            "no ledger has " + gap.range() + " of " + stream.name() + ", so the backup lacks them");
+            CountedRecord counted = CountedRecord.forStatements(record);
+            RecordSource notingWhatIsLacking = (name, afterId) -> {
+                Piece piece = record.read(name, afterId);
+                if (piece instanceof Piece.Missing missing && mayCount(counted, name, afterId, missing.gap())) {
+                    noteLack(name, missing);
+                } else if (piece instanceof Piece.End && !piece.unanswered().isEmpty()) {
+                    unanswered.put(name, piece.unanswered());
                 }
-            }
+                return piece;
+            };
+            Export.write(notingWhatIsLacking, stream.name(), stream.after(), out);
         }
         return file;
     }
 
-    private RecordSource notingSilence(RecordSource record) {
-        return (stream, afterId) -> {
-            Piece piece = record.read(stream, afterId);
-            if (!piece.unanswered().isEmpty() && !(piece instanceof Piece.Missing missing && missing.inAll())) {
-                unanswered.put(stream, piece.unanswered());
-            }
-            return piece;
-        };
+    /** Rows do not count if a cutoff hides them, and a group that was added after a restore has none before its first opening. */
+    private static boolean mayCount(CountedRecord counted, String stream, long afterId, Gap gap) {
+        boolean precedesGroup = afterId == 0
+                && gap.isJump()
+                && Streams.source(stream) > 1
+                && counted.read(Streams.changes(Streams.source(stream)), gap.to().id()) instanceof Piece.Held first
+                && Blocks.firstChange(first.block()).event().equals(new Change.OpeningStarted(Change.Cause.START));
+        return !precedesGroup && !counted.hides(stream, afterId, gap.to().id());
+    }
+
+    private void noteLack(String stream, Piece.Missing missing) {
+        if (!missing.unanswered().isEmpty()) {
+            unanswered.put(stream, missing.unanswered());
+        }
+        if (!missing.gap().isJump()) {
+            progress.accept("no ledger has " + missing.gap().range() + " of " + stream + ", so the backup lacks them");
+        }
     }
 
     private static OutputStream create(Path file) throws IOException {

@@ -30,7 +30,6 @@ public final class LedgerRestorer {
     private final Cluster cluster;
     private final ClusterConfig config;
     private final Backup backup;
-    private final GivenUpRows givenUp;
     private final Consumer<String> report;
     private final List<NodeConfig> stopped = new ArrayList<>();
 
@@ -44,7 +43,6 @@ public final class LedgerRestorer {
         this.cluster = cluster;
         this.config = cluster.config();
         this.backup = backup;
-        this.givenUp = new GivenUpRows(cluster, backup);
         this.report = report;
         for (NodeProcess process : cluster.localProcesses()) {
             if (process.node().group().equals(NodeConfig.LEDGER) && !process.isRunning()) {
@@ -58,35 +56,12 @@ public final class LedgerRestorer {
         if (stopped.isEmpty()) {
             throw new KestrelException("stop a ledger on this machine first; the others will copy the record from it");
         }
-        Map<String, GivenUpRows.Limit> limits = new HashMap<>();
-        for (String stream : streams()) {
-            limits.put(stream, givenUp.byLedgersOrPlans(stream));
-        }
-        restore(limits);
+        restore();
     }
 
     void restore() throws IOException {
-        restore(limitsByLedgers());
-    }
-
-    private void restore(Map<String, GivenUpRows.Limit> limits) throws IOException {
         restoreRequests();
-        forEachStream((name, stream, database) ->
-                fill(name, backup.published(stream), requireNonNull(limits.get(stream)), database));
-    }
-
-    private Map<String, GivenUpRows.Limit> limitsByLedgers() throws IOException {
-        Map<String, GivenUpRows.Limit> limits = new HashMap<>();
-        for (String stream : streams()) {
-            limits.put(stream, givenUp.byLedgers(stream));
-        }
-        return limits;
-    }
-
-    private List<String> streams() {
-        return Ledgers.streams(config).stream()
-                .filter(stream -> !Collections.disjoint(stopped, Ledgers.posting(config, stream)))
-                .toList();
+        forEachStream((name, stream, database) -> fill(name, backup.published(stream), database));
     }
 
     /** Each stream then jumps to where the plan starts it. */
@@ -98,11 +73,9 @@ public final class LedgerRestorer {
     }
 
     private void fillAndJump(Plan plan, StandbyLedger standby) throws IOException {
-        Map<String, GivenUpRows.Limit> limits = limitsByLedgers();
         forEachStream((name, stream, database) -> {
             Manifest.Published saved = backup.published(stream);
-            GivenUpRows.Limit limit = requireNonNull(limits.get(stream));
-            fill(name, saved, limit, database);
+            fill(name, saved, database);
             long postedId = database.cursor().id();
             if (postedId < saved.after().id()) {
                 if (!Generations.isStart(saved.after().id())) {
@@ -110,8 +83,8 @@ public final class LedgerRestorer {
                             + Wiring.range(postedId, saved.after().id())
                             + ", which are older than the backup's messages");
                 }
-                database.skipTo(saved.after());
-                fill(name, saved, limit, database);
+                database.giveUpThrough(saved.after());
+                fill(name, saved, database);
             }
             database.copy(standby.rows(), saved.last().id(), standby.lastId(stream));
             postedId = database.cursor().id();
@@ -119,8 +92,7 @@ public final class LedgerRestorer {
                 report.accept(name + "it holds " + Wiring.range(saved.last().id(), postedId)
                         + ", which the restored balances lack");
             }
-            database.excuse(new Gap(saved.last(), plan.startOf(stream), Gap.Cause.UNPROVED));
-            database.skipTo(plan.startOf(stream), plan.recordUnproved() ? Gap.Cause.UNPROVED : Gap.Cause.RESTORE);
+            database.skipTo(plan.startOf(stream));
         });
     }
 
@@ -132,14 +104,6 @@ public final class LedgerRestorer {
                         plan, name + "ID " + database.cursor().id() + " is already posted");
             }
         });
-    }
-
-    void requireGivenUpRowsKnown(Plan plan) throws IOException {
-        for (String stream : streams()) {
-            List<NodeConfig> others = new ArrayList<>(Ledgers.posting(config, stream));
-            others.removeAll(stopped);
-            givenUp.requireKnown(stream, plan, others);
-        }
     }
 
     /** Statements would lack the trades of a group that is left out. */
@@ -164,34 +128,19 @@ public final class LedgerRestorer {
         }
     }
 
-    private void fill(String name, Manifest.Published saved, GivenUpRows.Limit limit, Backfill database)
-            throws IOException, SQLException {
+    private void fill(String name, Manifest.Published saved, Backfill database) throws IOException, SQLException {
         long postedId = database.cursor().id();
-        boolean whole = limit.lastId() == saved.last().id();
         if (backup.hasRecordOf(saved.name())) {
             try (InputStream record = Files.newInputStream(Backup.recordIn(backup.folder(), saved.name()))) {
-                database.load(
-                        record,
-                        whole ? saved.last() : limit.gap().map(Gap::from).orElse(new Position(limit.lastId(), 0)));
+                database.load(record, saved.last());
             }
         }
         if (database.cursor().id() >= saved.after().id()) {
-            backup.read(saved, block -> {
-                if (block.after().id() < limit.lastId()) {
-                    database.post(Blocks.slice(block, block.after().id(), limit.lastId()));
-                }
-            });
+            backup.read(saved, database::post);
         }
         if (database.cursor().id() > postedId) {
             report.accept(
                     name + "posted " + Wiring.range(postedId, database.cursor().id()) + " from the backup");
-        }
-        if (!whole) {
-            report.accept(name + "left out "
-                    + Wiring.range(limit.lastId(), saved.last().id()) + ", which a restore has given up");
-        }
-        if (limit.gap().isPresent() && database.cursor().id() >= limit.lastId()) {
-            database.passOver(limit.gap().get());
         }
     }
 

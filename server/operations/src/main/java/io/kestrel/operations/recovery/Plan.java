@@ -1,6 +1,7 @@
 package io.kestrel.operations.recovery;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Since;
@@ -8,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * All that a restore decides, so that every host writes the same state.
@@ -21,8 +21,9 @@ import java.util.Optional;
  * @param folders those of order management and matching on the machine that planned
  * @param claims broker keys whose accounts stay closed to trade keys, although the backup may not know it
  * @param readsStandby the ledgers get the lost rows that the standby site's has, so that both sites give the same statements
- * @param recordUnproved a ledger that is lost may have had later rows than any that is left
- * @param recordEnds how far the rows that are left go
+ * @param recordUnproved stored by 0.6.0, and unused
+ * @param recordEnds likewise
+ * @param cutoff which of the earlier trades and changes count; empty if nothing is lost
  */
 public record Plan(
         String cluster,
@@ -37,7 +38,11 @@ public record Plan(
         @Since(6) List<Identity> claims,
         @Since(6) boolean readsStandby,
         @Since(6) boolean recordUnproved,
-        @Since(6) List<RecordEnd> recordEnds) {
+        @Since(6) List<RecordEnd> recordEnds,
+        @Since(7) List<Cutoff.Range> cutoff) {
+    /** A release that passed over the cutoff would restore its host differently. */
+    private static final int FORMAT = 2;
+
     /** The last ID that the backup or a ledger has of a stream. */
     public record RecordEnd(String stream, long id) {}
 
@@ -51,24 +56,16 @@ public record Plan(
         if (!Files.isRegularFile(file)) {
             throw new IllegalArgumentException("there is no plan at " + file);
         }
-        return RecordFile.read(file, Plan.class);
+        return RecordFile.read(file, Plan.class, FORMAT);
     }
 
     public void write(Path file) throws IOException {
-        RecordFile.write(file, Plan.class, this);
+        RecordFile.write(file, Plan.class, FORMAT, this);
     }
 
     /** Only then do published IDs move to the generation's range. */
     public boolean losesData() {
         return tails.stream().allMatch(tail -> tail.position.id() == Generations.start(generation));
-    }
-
-    /** Empty if the stream is younger than the plan, or an earlier release made that. */
-    Optional<Long> recordEndOf(String stream) {
-        return recordEnds.stream()
-                .filter(end -> end.stream.equals(stream))
-                .map(RecordEnd::id)
-                .findFirst();
     }
 
     /** The restored stream's next message follows this. */

@@ -103,7 +103,7 @@ public final class Planner {
                 false,
                 tails,
                 busTails,
-                new RecordProof(cluster, remains, standby).judge(backup, heard, tails));
+                new RestoreCutoff(cluster, backup, standby, heard, tails));
         if (plan.losesData()) {
             saveUnconsumed(remains, Restorer.asideOf(cluster, plan).resolve("bus"));
         }
@@ -133,7 +133,7 @@ public final class Planner {
                     true,
                     Map.of(),
                     List.of(),
-                    new RecordProof(cluster, remains, standby).judge(backup, heard, Map.of()));
+                    new RestoreCutoff(cluster, backup, standby, heard, Map.of()));
         }
     }
 
@@ -235,7 +235,7 @@ public final class Planner {
             boolean busLost,
             Map<String, Position> tails,
             List<Plan.Tail> busTails,
-            RecordProof.Verdict record)
+            RestoreCutoff cutoff)
             throws IOException {
         if (!loss.isNothing() && !choices.acceptLoss()) {
             throw new KestrelException("the backup lacks:" + loss.describe()
@@ -266,8 +266,9 @@ public final class Planner {
                 PlanAge.foldersBefore(cluster, generation),
                 withUnfinished(Plan::claims, loss.claims()),
                 choices.readsStandby() && !loss.isNothing(),
-                !record.proved() || unfinishedPlans().stream().anyMatch(Plan::recordUnproved),
-                record.ends());
+                false,
+                List.of(),
+                loss.isNothing() ? List.of() : cutoff.decide(generation).ranges());
     }
 
     /** The folders that told an unfinished restore of its keys can no longer be run. */

@@ -163,16 +163,11 @@ public final class Promotion {
                         List.of(),
                         List.of(),
                         false,
-                        true,
-                        recordEndsIn(cut))
+                        false,
+                        List.of(),
+                        cut.cutoff(Ledgers.streams(config), generation).ranges())
                 .write(folder.resolve("plan"));
         writeReport(cut, folder, next);
-    }
-
-    private List<Plan.RecordEnd> recordEndsIn(FinalCut cut) {
-        return Ledgers.streams(cluster.config()).stream()
-                .map(stream -> new Plan.RecordEnd(stream, cut.lastKeptId(stream)))
-                .toList();
     }
 
     private static Position startOf(long generation) {

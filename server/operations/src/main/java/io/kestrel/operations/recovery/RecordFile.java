@@ -17,14 +17,23 @@ public final class RecordFile {
     private RecordFile() {}
 
     public static <T> void write(Path file, Class<T> type, T value) throws IOException {
-        DurableFiles.write(file, Writer.copyOf(new Envelope<>(type).seal(value)).byteArray());
+        write(file, type, 1, value);
+    }
+
+    static <T> void write(Path file, Class<T> type, int format, T value) throws IOException {
+        DurableFiles.write(file, Writer.copyOf(new Envelope<>(type, format).seal(value)).byteArray());
     }
 
     public static <T> T read(Path file, Class<T> type) throws IOException {
+        return read(file, type, 1);
+    }
+
+    /** Of this format, or an earlier one. */
+    static <T> T read(Path file, Class<T> type, int format) throws IOException {
         try {
             T value = Files.size(file) > MAX_BYTES
                     ? null
-                    : new Envelope<>(type).open(new UnsafeBuffer(Files.readAllBytes(file)), 0);
+                    : new Envelope<>(type, format).open(new UnsafeBuffer(Files.readAllBytes(file)), 0);
             if (value == null) {
                 throw new IllegalArgumentException(file + " is damaged");
             }

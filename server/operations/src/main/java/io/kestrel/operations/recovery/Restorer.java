@@ -19,6 +19,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scratchpad;
 import io.kestrel.platform.real.disk.FileDisk;
 import io.kestrel.platform.real.disk.SharedScratchpad;
+import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
@@ -67,9 +68,6 @@ public final class Restorer {
         LedgerRestorer ledgers = new LedgerRestorer(old, backup, report);
         ledgers.requireUnspent(plan);
         ledgers.requireEveryGroupInTheFile();
-        if (!isPromotion()) {
-            ledgers.requireGivenUpRowsKnown(plan);
-        }
         new PlanAge(old, plan).requireCurrent();
         // The file comes first: from here on, no node on this machine starts on a folder of the old generation.
         generations.reserve(plan);
@@ -183,7 +181,7 @@ public final class Restorer {
             return;
         }
         InputStream end = plan.losesData() && Streams.kind(group).equals("oms")
-                ? sealed(LossyRestore.ENVELOPE, new LossyRestore(plan.revoked(), plan.claims()))
+                ? sealed(LossyRestore.ENVELOPE, new LossyRestore(plan.revoked(), plan.claims(), cutoffOf(wiring, group)))
                 : InputStream.nullInputStream();
         try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), group))) {
             Transplant.found(settings, disk, witness, snapshot, image -> {
@@ -191,6 +189,10 @@ public final class Restorer {
                 return new SequenceInputStream(Collections.enumeration(List.of(head, image, end)));
             });
         }
+    }
+
+    private List<Cutoff.Range> cutoffOf(Wiring wiring, String group) {
+        return wiring.senderOf(Cutoff.STREAM).equals(group) ? plan.cutoff() : List.of();
     }
 
     private static <T> InputStream sealed(Envelope<T> envelope, T value) {

@@ -191,9 +191,9 @@ final class FarRecord implements Closeable {
         }
     }
 
-    /** Only trades and changes jump. The lost site's ledgers may have had more. */
+    /** Only trades and changes jump. */
     void jump(String stream, Position to) throws SQLException {
-        table(stream).skipTo(to, Gap.Cause.UNPROVED);
+        table(stream).skipTo(to);
     }
 
     @Override

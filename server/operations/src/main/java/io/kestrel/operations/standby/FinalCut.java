@@ -7,9 +7,11 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Database;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.ledger.record.Blocks;
+import io.kestrel.ledger.record.CutoffPlanner;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.real.disk.PrivateFiles;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsCall;
@@ -82,17 +84,24 @@ public final class FinalCut implements AutoCloseable {
         return List.copyOf(revoked);
     }
 
-    /** The last of the lost site's own messages in a stream, whatever {@link #settle} adds. Zero if its sender is younger than the copy. */
-    public long lastKeptId(String stream) {
-        Positions sender = cut.get(Copy.senderOf(stream));
-        return sender == null ? 0 : sender.output(stream).last().id();
-    }
-
     /** Delivers what is between the groups, under the IDs of a generation that is used for nothing else. */
     public void settle(long generation) throws IOException {
         FinalDelivery leftovers = new FinalDelivery(copy, generation);
         leftovers.settle();
         caused = leftovers.caused;
+    }
+
+    /** Of these trades and changes streams, all up to the cut counts, and what {@link #settle} has added. */
+    public Cutoff cutoff(List<String> streams, long generation) {
+        Map<String, Long> keptIds = new HashMap<>();
+        for (String stream : streams) {
+            // Its sender may be younger than the copy.
+            Positions sender = cut.get(Copy.senderOf(stream));
+            keptIds.put(stream, sender == null ? 0 : sender.output(stream).last().id());
+        }
+        Map<String, Long> interimIds = new HashMap<>();
+        caused.forEach((stream, blocks) -> interimIds.put(stream, blocks.get(blocks.size() - 1).last().id()));
+        return CutoffPlanner.ofPromotion(keptIds, interimIds, generation);
     }
 
     public List<String> groups() {
@@ -195,10 +204,10 @@ public final class FinalCut implements AutoCloseable {
         Position posted = record.endOf(stream);
         List<Block> blocks = caused.getOrDefault(stream, List.of());
         if (!posted.equals(end) && Generations.of(posted.id()) <= highestGeneration && Ledgers.isRecorded(stream)) {
-            // One that a newer copy has filled beyond the cut has the leftovers' trades already.
             report.accept(
                     "the ledger has " + stream + " through ID " + posted.id() + ", although the cut is at " + end.id());
-        } else if (posted.equals(end) && !blocks.isEmpty() && Ledgers.isRecorded(stream)) {
+        }
+        if (!blocks.isEmpty() && Ledgers.isRecorded(stream)) {
             record.jump(stream, blocks.get(0).after());
         }
         for (Block block : blocks) {

@@ -2,6 +2,7 @@ package io.kestrel.operations.venue;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
+import io.kestrel.ledger.record.CountedRecord;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.ledger.record.TradeSearch;
 import io.kestrel.operations.Await;
@@ -32,7 +33,11 @@ public final class Busting {
     public static boolean bust(Cluster cluster, RecordSource record, TradeId id, Duration patience) throws IOException {
         new LoggedGroups(cluster).requireThisGeneration();
         Venue venue = cluster.venue().within(patience);
-        Trade trade = TradeSearch.find(record, venue.groups().size(), id).orElseThrow(() -> new NotPosted(id));
+        int groups = venue.groups().size();
+        // Undone trades are out of order with those that a promotion has settled again. They are found only to be refused.
+        Trade trade = TradeSearch.find(CountedRecord.withoutUndone(record), groups, id)
+                .or(() -> TradeSearch.find(record, groups, id))
+                .orElseThrow(() -> new NotPosted(id));
         OmsClient buyers = venue.holderOf(trade.buyer);
         OmsClient sellers = venue.holderOf(trade.seller);
         Bust.Status before = status(buyers, id);

@@ -10,7 +10,9 @@ import io.kestrel.ledger.LedgerClient;
 import io.kestrel.ledger.database.Audit;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.ledger.record.Copies;
+import io.kestrel.ledger.record.CountedRecord;
 import io.kestrel.ledger.record.Gap;
+import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.ledger.statement.Daybook;
 import io.kestrel.ledger.statement.RecordedBalances;
 import io.kestrel.operations.Await;
@@ -45,7 +47,7 @@ final class LedgerCheck {
     private final Cluster cluster;
     private final Consumer<String> findings;
     private final Map<String, List<LedgerClient>> checked = new HashMap<>();
-    private final List<String> losses = new ArrayList<>();
+    private final Map<String, List<Gap>> gaps = new HashMap<>();
 
     private record Checked(NodeConfig ledger, Audit audit) {}
 
@@ -66,7 +68,7 @@ final class LedgerCheck {
                 checkStream(status, stream, end);
             }
         }
-        requireNone(losses);
+        requireNone(losses());
         if (checked.keySet().containsAll(Ledgers.streams(cluster.config()))) {
             checkBalances(atRest);
         } else if (!Ledgers.all(cluster.config()).isEmpty()) {
@@ -93,18 +95,30 @@ final class LedgerCheck {
                 .map(one -> new LedgerClient(cluster.node(one.ledger.name())))
                 .toList();
         checked.put(stream, ledgers);
-        Copies copies = new Copies(ledgers);
-        Set<String> lost = new TreeSet<>();
         for (Checked one : audits) {
             findings.accept(one.ledger.name() + ": " + describe(one.audit));
-            for (Gap gap : one.audit.gaps()) {
-                if (gap.cause() == Gap.Cause.LOST) {
-                    copies.forEach(stream, gap.from().id(), gap.to().id(), block -> {})
-                            .forEach(everywhere -> lost.add(everywhere.range() + " of " + stream));
-                }
-            }
         }
-        losses.addAll(lost);
+        gaps.put(stream, audits.stream().flatMap(one -> one.audit.gaps().stream()).distinct().toList());
+    }
+
+    /** The ranges that count, and that no ledger has. */
+    private List<String> losses() {
+        if (gaps.values().stream().allMatch(List::isEmpty)) {
+            return List.of();
+        }
+        CountedRecord counted = CountedRecord.forStatements(checkedRecord());
+        Set<String> lost = new TreeSet<>();
+        gaps.forEach((stream, ofStream) -> ofStream.stream()
+                .flatMap(gap -> counted.forEach(stream, gap.from().id(), gap.to().id(), block -> {}).stream())
+                .filter(everywhere -> !everywhere.isJump() && !everywhere.cause().isRestore())
+                .forEach(everywhere -> lost.add(everywhere.range() + " of " + stream)));
+        return List.copyOf(lost);
+    }
+
+    private RecordSource checkedRecord() {
+        Map<String, Copies> sources = new HashMap<>();
+        return (stream, afterId) -> sources.computeIfAbsent(stream, first -> new Copies(checked.getOrDefault(stream, List.of())))
+                .read(stream, afterId);
     }
 
     private Optional<Checked> audit(NodeState ledger, String stream, Position end) throws IOException {
@@ -161,7 +175,7 @@ final class LedgerCheck {
     }
 
     private static String describe(Gap gap) {
-        if (gap.isJump() && gap.cause().isRestore()) {
+        if (gap.isJump() && gap.cause() != Gap.Cause.LOST) {
             return String.format(
                     Locale.ROOT,
                     "lacks any that followed ID %,d before the restore to generation %d",
@@ -177,13 +191,10 @@ final class LedgerCheck {
     }
 
     private void checkBalances(BooleanSupplier atRest) {
-        Map<String, Copies> sources = new HashMap<>();
-        checked.forEach((stream, ledgers) -> sources.put(stream, new Copies(ledgers)));
         List<OmsClient> groups = cluster.venue().groups();
         List<Daybook> daybooks =
                 checked.values().stream().<Daybook>flatMap(List::stream).toList();
-        RecordedBalances books = RecordedBalances.read(
-                (stream, afterId) -> requireNonNull(sources.get(stream)).read(stream, afterId),
+        RecordedBalances books = RecordedBalances.read(checkedRecord(),
                 daybooks,
                 groups.size());
         requireNone(books.losses());
