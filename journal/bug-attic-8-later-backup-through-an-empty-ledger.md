@@ -1,7 +1,5 @@
 # attic-8: a later backup changes a finished day through an emptied ledger
 
-**Fixed, except on a host that has lost its plans.**
-
 Found by a model that tested the recovery fixes. A venue with two ledgers lost every disk, and an older backup was restored. After the restore's day had ended, ledger-1 lost its database, and was given a later backup with `restore --record-only`.
 That day's statement gained a trade, a withdrawal and two `restore` lines. It exited with 0 both times, and `verify` passed. This breaks LED-11, and is a remainder of cellar-2.
 
@@ -30,3 +28,7 @@ Such a restore now refuses if this host's plans show that rows of the backup wer
 
 **Tests.** `RestoredOntoEmptyLedgersTest.aLaterBackupChangesNoDayThroughAnEmptiedLedger`, `norWhen*` and `ledgersThatAreAllEmpty*`.
 `ContainersTest.aLaterBackupChangesNoDay*` failed without the refusal. `ContainersTest.norOnAHostThatHasLostTheEarlierPlan` shows what is left, as an expected failure.
+
+## How it ended
+
+Fixed by [the cutoff](restore-cutoff.md), which replaced `GivenUpRows` and its refusals. A restore that can read no ledger hides the generation in between, with its cutoff. The old day cannot be proved in that view, and is printed as the record stood before that restore. No plan file is read. Both `ContainersTest` cases now get the same day with no refusal.

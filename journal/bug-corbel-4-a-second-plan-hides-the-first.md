@@ -7,3 +7,7 @@ Found on real processes by a model that tested the recovery fixes. The plan for 
 **Fix.** The restore looks past plans that keep every row, to any that gives some up. The cost is more of [corbel-3](bug-corbel-3-an-unused-plan-blocks-a-restore.md)'s needless refusals.
 
 **Test.** `ContainersTest.aLaterBackupChangesNoDay*` now writes the plan twice. That form was not run without the fix.
+
+## How it ended
+
+[The cutoff](restore-cutoff.md) has replaced that refusal. No restore reads an earlier plan for rows.

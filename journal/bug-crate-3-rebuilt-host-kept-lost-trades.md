@@ -10,3 +10,9 @@ Found by a model that tested the operator's tools. The old site returned with it
 
 **Test.** `GivenUpArchiveTest.alsoOnAHostThatHasKeptOnlyItsDataDisks`.
 `GivenUpArchiveTest.alsoIfThoseDisksHaveNoCountOfMoves` shows what is left, as an expected failure.
+
+## How it ended
+
+Fixed by [the cutoff](restore-cutoff.md), for promotions by 0.7.0 or later. A ledger with no count of moves still brings its rows back, but the promotion's cutoff hides them. After an earlier promotion they shorten the stored gap, and the day is refused.
+
+The expected failure asserted that the rows are set aside, which nothing can know to do. `RestoredOntoEmptyLedgersTest.aLedgerWithNoCountOfMoves*` replaces it: on real processes, the rows return and the day stays as it was.

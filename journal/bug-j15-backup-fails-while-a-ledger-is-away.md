@@ -20,3 +20,9 @@ If the remaining ledgers have restarted since the other went away, nobody knows 
 **Test.** The last backup of `SilentLedgerTest`, on real processes.
 
 **Open.** The case with restarted ledgers is expected to fail in `SilentLedgerTest`, even after a backup has read the stopped one.
+
+## How it ended
+
+Fixed by [the cutoff](restore-cutoff.md), which replaced `CommonGaps`. A backup needs a silent ledger only for rows that count, and the record itself says which those are. `SilentLedgerTest` shows both sides, with the other ledgers restarted.
+
+The jump of a restore by 0.6.0 or earlier has no cutoff, so a backup of such a venue needs every ledger, as under 0.5.0. The backup that it leaves can be restored.

@@ -10,3 +10,7 @@ The promotion's finished day gained a lost deposit and a `restore` line. This br
 **Cost.** None.
 
 **Test.** `RestoredOntoEmptyLedgersTest.norWhenThatIsThePlanOfAPromotion`, which failed without the fix.
+
+## How it ended
+
+[The cutoff](restore-cutoff.md) has replaced the plans' record of where the rows ended. The test is now `norAfterAPromotion`.

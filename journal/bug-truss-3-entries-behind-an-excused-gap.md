@@ -12,3 +12,7 @@ Leaving those entries out was not possible, since the opening's `restore` lines 
 
 **Test.** `RestoredOntoEmptyLedgersTest.noEntryIsPrintedBehindAGapThatARestoreHasExcused`, which failed without the fix.
 `DaybookTest.rowsThatTurnUpInAGapAreTakenIn` had expected such a day to be printed. It now expects the failure, with and without the daybook, and compares the next day.
+
+## How it ended
+
+Since [the cutoff](restore-cutoff.md), a restore counts nothing behind a hole. So that day is printed again, with the entries before the hole and true balances. The check in `GroupDay` stays for the gaps of earlier releases.

@@ -1,4 +1,4 @@
-# truss-4 (open): a later backup fills a gap that ends before it does
+# truss-4: a later backup fills a gap that ends before it does
 
 Found by a model that tested the operator's tools. Both ledgers lost their databases, recorded a gap, and got later rows from the bus. An older backup was restored, which made the gap `unproved`.
 One ledger was then emptied and given a later backup with `restore --record-only`. The finished day gained the gap's entries. This breaks LED-11.
@@ -13,3 +13,7 @@ It caused [soffit-1](bug-soffit-1-rows-behind-a-gap-were-left-out.md), which ebb
 **What to try.** One ledger's gap does not show that no statement had the rows. The restore's plan should list what no ledger had, and be the only judge of it.
 
 **Test.** `RestoredOntoEmptyLedgersTest.aLaterBackupFillsNoGapThatEndsBeforeItDoes`, an expected failure.
+
+## How it ended
+
+Fixed by [the cutoff](restore-cutoff.md). The planner counts nothing from the first hole on, whoever fills it later. The test is no longer marked. A hole that 0.6.0 excused has no cutoff, and can still be filled through an emptied ledger.

@@ -23,7 +23,10 @@ import java.util.List;
  * @param applied whether all but the cutoff is in the image already
  */
 public record LossyRestore(
-        List<Identity> revoked, @Since(6) List<Identity> claims, @Since(7) List<Cutoff.Range> cutoff, @Since(7) boolean applied) {
+        List<Identity> revoked,
+        @Since(6) List<Identity> claims,
+        @Since(7) List<Cutoff.Range> cutoff,
+        @Since(7) boolean applied) {
     /** A replica that passed over the cutoff would write another opening. */
     public static final Envelope<LossyRestore> ENVELOPE = new Envelope<>(LossyRestore.class, 2);
 

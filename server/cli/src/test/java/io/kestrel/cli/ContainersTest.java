@@ -75,8 +75,7 @@ class ContainersTest {
         inANamespace(
                 "bash",
                 "later-backup.sh kept",
-                (printed, witnesses) -> assertThat(String.join("\n", printed))
-                        .contains("the day is unchanged"));
+                (printed, witnesses) -> assertThat(String.join("\n", printed)).contains("the day is unchanged"));
     }
 
     @Test

@@ -435,7 +435,8 @@ class RestoredOntoEmptyLedgersTest {
     }
 
     private static void execute(NodeConfig ledger, String command) throws IOException {
-        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + ledger.dataDir().resolve("ledger.db"));
+        try (Connection connection = DriverManager.getConnection(
+                        "jdbc:sqlite:" + ledger.dataDir().resolve("ledger.db"));
                 Statement statement = connection.createStatement()) {
             statement.execute(command);
         } catch (SQLException e) {

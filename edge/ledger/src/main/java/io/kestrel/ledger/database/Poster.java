@@ -218,8 +218,7 @@ public final class Poster implements AutoCloseable {
         if (!unanswered.isEmpty() && !Generations.isStart(trimmed.id()) && !isDueToARestore(theirs)) {
             throw new KestrelException("waiting for a ledger that has ID " + (cursor.id() + 1) + ": " + unanswered);
         }
-        Gap gap =
-                Gaps.between(cursor, trimmedAway && trimmed.id() < theirs.to().id() ? trimmed : theirs.to(), theirs);
+        Gap gap = Gaps.between(cursor, trimmedAway && trimmed.id() < theirs.to().id() ? trimmed : theirs.to(), theirs);
         if (tables.in(stream, posted -> posted.skip(gap))) {
             cursor = gap.to();
         }

@@ -29,8 +29,7 @@ public sealed interface Piece {
      * @param unanswered why some ledgers, which may have it, could not be asked; empty if all were
      */
     @Tag(2)
-    record Missing(
-            Gap gap, @Since(4) String unanswered) implements Piece {
+    record Missing(Gap gap, @Since(4) String unanswered) implements Piece {
         public Missing(Gap gap) {
             this(gap, "");
         }

@@ -435,8 +435,8 @@ abstract class MendingContract extends PostingContract {
     }
 
     static RecordSource peerWith(int lastId) {
-        return Histories.sourceOf(
-                Map.of(TRADES, GeneratedBus.block(Position.START, lastId), Cutoff.STREAM, Histories.changes(List.of())));
+        return Histories.sourceOf(Map.of(
+                TRADES, GeneratedBus.block(Position.START, lastId), Cutoff.STREAM, Histories.changes(List.of())));
     }
 
     /** Makes one pass, and returns what it could not mend. */

@@ -259,7 +259,10 @@ public final class BackupTaker {
         boolean precedesGroup = afterId == 0
                 && gap.isJump()
                 && Streams.source(stream) > 1
-                && counted.read(Streams.changes(Streams.source(stream)), gap.to().id()) instanceof Piece.Held first
+                && counted.read(
+                                Streams.changes(Streams.source(stream)),
+                                gap.to().id())
+                        instanceof Piece.Held first
                 && Blocks.firstChange(first.block()).event().equals(new Change.OpeningStarted(Change.Cause.START));
         return !precedesGroup && !counted.hides(stream, afterId, gap.to().id());
     }

@@ -1,28 +1,20 @@
 package io.kestrel.operations.recovery;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Backfill;
 import io.kestrel.ledger.database.Ledgers;
-import io.kestrel.ledger.record.Blocks;
-import io.kestrel.ledger.record.Gap;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.process.NodeProcess;
 import io.kestrel.protocol.Generations;
-import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Gives this machine's stopped ledgers whatever a backup has of the record and they lack. No row is taken away. */

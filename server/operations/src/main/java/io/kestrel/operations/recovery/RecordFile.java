@@ -21,7 +21,8 @@ public final class RecordFile {
     }
 
     static <T> void write(Path file, Class<T> type, int format, T value) throws IOException {
-        DurableFiles.write(file, Writer.copyOf(new Envelope<>(type, format).seal(value)).byteArray());
+        DurableFiles.write(
+                file, Writer.copyOf(new Envelope<>(type, format).seal(value)).byteArray());
     }
 
     public static <T> T read(Path file, Class<T> type) throws IOException {

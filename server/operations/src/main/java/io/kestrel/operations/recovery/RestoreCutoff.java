@@ -28,7 +28,8 @@ record RestoreCutoff(
             return decide(standby.rows(), generation);
         }
         try (LedgerRecord ledgers = new LedgerRecord(cluster)) {
-            // The standby's comes second, since after a forced admission it may have other messages than were published.
+            // The standby's comes second, since after a forced admission it may have other messages than were
+            // published.
             return decide(
                     (stream, afterId) -> new Copies(List.of(orNothing(ledgers), standby.rows())).read(stream, afterId),
                     generation);
@@ -57,7 +58,9 @@ record RestoreCutoff(
                 && wiring.ofKind("matching").stream()
                         .map(matching -> Streams.results(Streams.source(matching)))
                         .allMatch(results -> heard.values().stream()
-                                        .map(group -> group.positions().received(results).id())
+                                        .map(group -> group.positions()
+                                                .received(results)
+                                                .id())
                                         .distinct()
                                         .count()
                                 == 1);

@@ -181,7 +181,8 @@ public final class Restorer {
             return;
         }
         InputStream end = plan.losesData() && Streams.kind(group).equals("oms")
-                ? sealed(LossyRestore.ENVELOPE, new LossyRestore(plan.revoked(), plan.claims(), cutoffOf(wiring, group)))
+                ? sealed(
+                        LossyRestore.ENVELOPE, new LossyRestore(plan.revoked(), plan.claims(), cutoffOf(wiring, group)))
                 : InputStream.nullInputStream();
         try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), group))) {
             Transplant.found(settings, disk, witness, snapshot, image -> {

@@ -97,10 +97,12 @@ public final class FinalCut implements AutoCloseable {
         for (String stream : streams) {
             // Its sender may be younger than the copy.
             Positions sender = cut.get(Copy.senderOf(stream));
-            keptIds.put(stream, sender == null ? 0 : sender.output(stream).last().id());
+            keptIds.put(
+                    stream, sender == null ? 0 : sender.output(stream).last().id());
         }
         Map<String, Long> interimIds = new HashMap<>();
-        caused.forEach((stream, blocks) -> interimIds.put(stream, blocks.get(blocks.size() - 1).last().id()));
+        caused.forEach((stream, blocks) ->
+                interimIds.put(stream, blocks.get(blocks.size() - 1).last().id()));
         return CutoffPlanner.ofPromotion(keptIds, interimIds, generation);
     }
 

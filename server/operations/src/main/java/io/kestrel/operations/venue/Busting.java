@@ -34,7 +34,8 @@ public final class Busting {
         new LoggedGroups(cluster).requireThisGeneration();
         Venue venue = cluster.venue().within(patience);
         int groups = venue.groups().size();
-        // Undone trades are out of order with those that a promotion has settled again. They are found only to be refused.
+        // Undone trades are out of order with those that a promotion has settled again. They are found only to be
+        // refused.
         Trade trade = TradeSearch.find(CountedRecord.withoutUndone(record), groups, id)
                 .or(() -> TradeSearch.find(record, groups, id))
                 .orElseThrow(() -> new NotPosted(id));

@@ -1,7 +1,5 @@
 package io.kestrel.operations.verify;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.OmsClient;
@@ -27,7 +25,6 @@ import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -98,7 +95,12 @@ final class LedgerCheck {
         for (Checked one : audits) {
             findings.accept(one.ledger.name() + ": " + describe(one.audit));
         }
-        gaps.put(stream, audits.stream().flatMap(one -> one.audit.gaps().stream()).distinct().toList());
+        gaps.put(
+                stream,
+                audits.stream()
+                        .flatMap(one -> one.audit.gaps().stream())
+                        .distinct()
+                        .toList());
     }
 
     /** The ranges that count, and that no ledger has. */
@@ -109,15 +111,18 @@ final class LedgerCheck {
         CountedRecord counted = CountedRecord.forStatements(checkedRecord());
         Set<String> lost = new TreeSet<>();
         gaps.forEach((stream, ofStream) -> ofStream.stream()
-                .flatMap(gap -> counted.forEach(stream, gap.from().id(), gap.to().id(), block -> {}).stream())
-                .filter(everywhere -> !everywhere.isJump() && !everywhere.cause().isRestore())
+                .flatMap(
+                        gap -> counted.forEach(stream, gap.from().id(), gap.to().id(), block -> {}).stream())
+                .filter(everywhere ->
+                        !everywhere.isJump() && !everywhere.cause().isRestore())
                 .forEach(everywhere -> lost.add(everywhere.range() + " of " + stream)));
         return List.copyOf(lost);
     }
 
     private RecordSource checkedRecord() {
         Map<String, Copies> sources = new HashMap<>();
-        return (stream, afterId) -> sources.computeIfAbsent(stream, first -> new Copies(checked.getOrDefault(stream, List.of())))
+        return (stream, afterId) -> sources.computeIfAbsent(
+                        stream, first -> new Copies(checked.getOrDefault(stream, List.of())))
                 .read(stream, afterId);
     }
 
@@ -194,9 +199,7 @@ final class LedgerCheck {
         List<OmsClient> groups = cluster.venue().groups();
         List<Daybook> daybooks =
                 checked.values().stream().<Daybook>flatMap(List::stream).toList();
-        RecordedBalances books = RecordedBalances.read(checkedRecord(),
-                daybooks,
-                groups.size());
+        RecordedBalances books = RecordedBalances.read(checkedRecord(), daybooks, groups.size());
         requireNone(books.losses());
         long holdings = new BalanceComparison(books, atRest)
                 .run(
