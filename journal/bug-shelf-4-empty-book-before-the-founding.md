@@ -8,7 +8,8 @@ Found by a model that tested the fixes to the record.
 
 **Fix.** It replays from the founding if the record has a receipt or result of that book by then. [Replaying for any earlier time](bug-spool-1-2-fixes-barred-past-books.md) refused too much.
 
-**Open.** If the record lacks those very rows, the book lacks their orders with no error. `RecordGapsTest.noBookIsGivenWhoseLostRows...` is expected to fail.
+**Second fix.** If the record lacked those very rows, the book was still empty, with no error. An empty book is now refused if a gap comes before the first part in which that matching group passes the time.
+Only IDs decide that, and no clock is compared with another. `RecordGapsTest.noBookIsGivenWhoseLostRows...` was an expected failure until then.
 
 **Cost.** Such a time now reads the group's record up to its first later result.
 

@@ -1,6 +1,6 @@
 # skew-2: the times of a gap in the record went by the wrong clock
 
-Found by a model that read `Chain.missingIds`. It was shown on the real state machines in one process. **It is open for what was recorded under the rules of 0.5.0.**
+Found by a model that read `Chain.missingIds`. It was shown on the real state machines in one process.
 
 **How it showed.** Beside a part that every ledger had lost, a range of times passed for whole although it lacked rows.
 
@@ -26,9 +26,19 @@ Found by a model that read `Chain.missingIds`. It was shown on the real state ma
 
 Asking matching for its time at every cut would need no new field, but an idle venue would never be idle, and a backup would have to wait for the answers.
 
-**Open.** Parts of rules 5 lack those times, and nothing can add them. Their gaps go by the nearest receipts, which may be another matching group's, and the second and third cases remain. Refusing instead would bar every quiet hour of those records.
+**The third fix: refuse.** Parts of rules 5 lack those times, and nothing can add them. The first fix estimated them from the nearest receipts, which might be another matching group's, and looked through only 24 quiet parts.
+Both guesses are deleted. A gap or a lossy restore now concerns every time up to each matching group's first row after it, unless a cut of rules 6 narrows that.
+
+| Case | Now |
+| --- | --- |
+| Lost results are later than their gap | `HoleTimes` wants a later receipt or result of every matching group that any census has counted |
+| A census follows later rows | `PastBook` looks back to that group's last result, however far. Going by the times in the files' names was tried, and failed the test: they leave out receipts |
+| A fast clock puts a time before a restore | It is refused until that group's first row after the restore |
+
+Ending every gap only at the first cut of rules 6 would have been ten lines less, but would bar all results from the gap to the upgrade. The price that remains is the quiet hours beside a gap or restore in records of 0.5.0.
+A matching group that nobody uses extends them to the upgrade.
 
 **Cost.** Before a gap, results are refused from the last result of each matching group that the account awaits. After a gap that ends within a part, they are refused until that part is sealed, and then through its end.
 Order management compares one more word for each result and receipt, which was not measured.
 
-**Tests.** Eight in `RecordGapsTest`, from `aResultOfAFastClock...` on. `norIsItInARecordOfTheFifthRules` is expected to fail, and the others failed before their fixes.
+**Tests.** In `RecordGapsTest`, from `aResultOfAFastClock...` on.

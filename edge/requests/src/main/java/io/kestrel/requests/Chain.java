@@ -124,6 +124,37 @@ final class Chain {
         return stretch.lastMs() > timeMs && summary(stretch.last()).reachedMs(matchingGroup) > timeMs;
     }
 
+    /**
+     * By matching group, the earliest time by its own clock that a stretch shows. Nothing of that group's before the stretch is later,
+     * whether the record has it or not.
+     */
+    Map<Integer, Long> firstMatchedMs(Stretch stretch) {
+        Map<Integer, Long> firstMs = new HashMap<>();
+        record.scan(stretch, PartTable.REQUESTS, Question.Filter.ALL, row -> {
+            if (RequestTable.SEQUENCE.isIn(row) && RequestTable.TIME.isIn(row)) {
+                long matchedMs = RequestTable.TIME.of(row) + RequestTable.MATCHED_AFTER_MS.of(row);
+                firstMs.merge((int) RequestTable.MATCHING_GROUP.of(row), matchedMs, Math::min);
+            }
+        });
+        record.scan(stretch, PartTable.RESULTS, Question.Filter.ALL, row -> {
+            if (Results.RESULT_ID.isIn(row)) {
+                firstMs.merge((int) Results.MATCHING_GROUP.of(row), Results.TIME.of(row), Math::min);
+            }
+        });
+        summary(stretch.last()).censuses().stream()
+                .filter(census -> census.matchedMs() != 0)
+                .forEach(census -> firstMs.merge(census.matchingGroup(), census.matchedMs(), Math::min));
+        return firstMs;
+    }
+
+    /** No result before a stretch is later, by the cut that begins it. Zero if that does not say, as under the fifth rules. */
+    long matchedBefore(int at) {
+        return summary(stretches.get(at).first()).cut().stream()
+                .mapToLong(Recorded.Cut::matchedMs)
+                .findFirst()
+                .orElse(0);
+    }
+
     /** No row before a stretch is later. */
     long latestBefore(int at) {
         for (Stretch stretch : stretches.subList(at, stretches.size())) {

@@ -1,5 +1,8 @@
 package io.kestrel.requests;
 
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Recorded.Point;
 import java.util.HashSet;
@@ -12,8 +15,6 @@ import java.util.stream.IntStream;
  * and may come late. So a row of one table bounds nothing in the other.
  */
 record HoleTimes(RequestRecord record, Chain chain, Chain.Hole hole, int account) {
-    private static final int SAMPLED_ROWS = 1_024;
-
     boolean mayHave(PartTable table, long fromMs, long toMs) {
         if (table == PartTable.REQUESTS) {
             return hole.lastMs() >= fromMs && (hole.firstMs() <= toMs || !followsRequestsThrough(toMs));
@@ -68,32 +69,20 @@ record HoleTimes(RequestRecord record, Chain chain, Chain.Hole hole, int account
         return groups;
     }
 
-    /** No result in the hole is later. The next cut says so, but one of the fifth rules leaves only the nearest receipts to go by. */
+    /** No result in the hole is later. Unless a cut says when that was, only a later row of every matching group does. */
     private long lastResultMs() {
+        Set<Integer> groups = Set.of();
+        Map<Integer, Long> firstMs = new HashMap<>();
         for (int at = hole.next(); at < chain.stretches.size(); at++) {
-            for (Recorded.Cut cut :
-                    chain.summary(chain.stretches.get(at).first()).cut()) {
-                if (cut.matchedMs() != 0) {
-                    return cut.matchedMs();
-                }
-                OptionalLong aheadMs = aheadMs(at == hole.next() ? hole.last() : at - 1, at);
-                if (aheadMs.isPresent()) {
-                    return hole.lastMs() + aheadMs.getAsLong();
-                }
+            if (chain.matchedBefore(at) != 0) {
+                return chain.matchedBefore(at);
+            }
+            groups = at == hole.next() ? record.matchingGroups() : groups;
+            chain.firstMatchedMs(chain.stretches.get(at)).forEach(firstMs::putIfAbsent);
+            if (!groups.isEmpty() && firstMs.keySet().containsAll(groups)) {
+                return Collections.max(firstMs.values());
             }
         }
         return Long.MAX_VALUE;
-    }
-
-    /** The most that matching's clocks can be ahead, by the receipts of two stretches. */
-    private OptionalLong aheadMs(int one, int other) {
-        return IntStream.of(one, other)
-                .filter(at -> at >= 0 && at < chain.stretches.size())
-                .mapToObj(at -> new Question.Scan(
-                        chain.stretches.get(at).first(), PartTable.REQUESTS, Question.Filter.ALL, 0, SAMPLED_ROWS))
-                .flatMap(sample -> record.scan(sample).decode(PartTable.REQUESTS).stream())
-                .filter(row -> RequestTable.TIME.isIn(row) && RequestTable.SEQUENCE.isIn(row))
-                .mapToLong(RequestTable.MATCHED_AFTER_MS::of)
-                .max();
     }
 }

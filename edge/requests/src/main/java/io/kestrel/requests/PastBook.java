@@ -18,9 +18,6 @@ import java.util.function.LongPredicate;
 
 /** One instrument's book after all that matching did up to a time. Each order-management group adds the orders of its own accounts. */
 public final class PastBook {
-    /** So many parts with no sign of matching's time are looked through, on either side of a census. */
-    private static final int QUIET_PARTS = 24;
-
     private record Name(long account, long request) {}
 
     private static final class Order {
@@ -69,6 +66,7 @@ public final class PastBook {
         Optional<Point> census = censusIn(record, chain);
         Point start = census.isPresent() ? census.get() : laterFounding(chain);
         if (census.isEmpty() && !hasEarlierRowFrom(record, chain, 0)) {
+            requireNoEarlierRowLost(chain);
             return;
         }
         int end = endOfNeeded(chain, start);
@@ -85,6 +83,7 @@ public final class PastBook {
         }
         int last = end < 0 ? all.size() : end;
         requireWhole(chain, first, last);
+        requireAfterRestore(chain, first, lostNothing);
         Optional<NotRecordedException> ifAReceiptIsDue =
                 requireNoResultLost(chain, first, last, lostNothing, keptResults);
         if (last < all.size() && isRestoredSince(start, all.get(last)) && hasEarlierRowFrom(record, chain, last)) {
@@ -112,6 +111,36 @@ public final class PastBook {
                     "the record of requests does not say whether an order had reached its book at "
                             + Instant.ofEpochMilli(timeMs));
         }
+    }
+
+    /** A slow clock may have dated any row before the time, up to the first part that passes it. */
+    private void requireNoEarlierRowLost(Chain chain) {
+        for (Chain.Hole hole : chain.holes()) {
+            if (chain.stretches.subList(0, hole.next()).stream().noneMatch(stretch -> passes(chain, stretch))) {
+                throw hole.refusal();
+            }
+        }
+    }
+
+    /** Under the fifth rules, only matching's first row after a restore shows which of its times came after that. */
+    private void requireAfterRestore(Chain chain, int first, IntPredicate lostNothing) {
+        int generation = Generations.of(chain.stretches.get(first).start().id());
+        int restoredAt = (int) chain.stretches.stream()
+                .takeWhile(stretch -> Generations.of(stretch.start().id()) < generation)
+                .count();
+        if (generation == 1 || chain.matchedBefore(restoredAt) != 0 || lostNothing.test(generation)) {
+            return;
+        }
+        for (Stretch stretch : chain.stretches.subList(restoredAt, chain.stretches.size())) {
+            Long firstMs = chain.firstMatchedMs(stretch).get(instrument.matchingGroup());
+            if (firstMs != null && firstMs <= timeMs) {
+                return;
+            } else if (firstMs != null) {
+                break;
+            }
+        }
+        throw new NotRecordedException("the record of requests does not say whether " + Instant.ofEpochMilli(timeMs)
+                + " is before or after a restore by matching's clock; ask for a time after that group's next order");
     }
 
     /** If matching's clock is behind, a founding or a restore is followed by rows of earlier times than its own. */
@@ -260,10 +289,13 @@ public final class PastBook {
     /** If matching's clock is ahead, a census has the effects of rows that are dated after it. */
     private boolean followsLaterRows(RequestRecord record, Chain chain, Point census, long matchedMs) {
         int first = placeOf(census, chain);
+        // A cut that has matching's time leaves a census without one only for a group that has never answered.
+        if (matchedMs == 0 ? first < chain.stretches.size() && chain.matchedBefore(first) != 0 : matchedMs <= timeMs) {
+            return false;
+        }
         // A row that is later than what follows it has the time of a clock that has since been set back.
         long nextMs = chain.stretches.stream()
                 .skip(first)
-                .limit(timeMs < matchedMs ? Long.MAX_VALUE : QUIET_PARTS)
                 .mapToLong(stretch -> chain.summary(stretch.last()).reachedMs(instrument.matchingGroup()))
                 .filter(reachedMs -> reachedMs > 0)
                 .findFirst()
@@ -271,15 +303,12 @@ public final class PastBook {
         if (timeMs < matchedMs && matchedMs <= nextMs) {
             return true;
         }
-        for (int at = first - 1, quiet = 0; at >= 0 && quiet < QUIET_PARTS && nextMs > timeMs; at--) {
+        for (int at = first - 1; at >= 0 && nextMs > timeMs; at--) {
             Stretch stretch = chain.stretches.get(at);
             if (hasRowOfMatching(record, stretch, rowMs -> timeMs < rowMs && rowMs <= nextMs)) {
                 return true;
-            } else if (stretch.lastMs() <= timeMs) {
-                if (chain.summary(stretch.last()).reachedMs(instrument.matchingGroup()) > 0) {
-                    return false;
-                }
-                quiet++;
+            } else if (stretch.lastMs() <= timeMs && chain.summary(stretch.last()).reachedMs(instrument.matchingGroup()) > 0) {
+                return false;
             }
         }
         return false;

@@ -1,5 +1,8 @@
 package io.kestrel.requests;
 
+import io.kestrel.protocol.Recorded;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Recorded.Point;
@@ -104,8 +107,10 @@ public final class RequestRecord {
         for (long listedFromMs = fromMs; ; listedFromMs = 0) {
             Chain chain = chain(after, listedFromMs);
             if (listedFromMs != 0
-                    && chain.stretches.stream().map(Stretch::life).distinct().count() > 1) {
-                // A life may go on from a point long before the last one's end.
+                    && (chain.stretches.stream().map(Stretch::life).distinct().count() > 1
+                            || (table == PartTable.RESULTS && !chain.stretches.isEmpty() && chain.matchedBefore(0) == 0))) {
+                // A life may go on from a point long before the last one's end. And where no cut bounds the earlier results,
+                // listing their parts is the cheapest way to rule out a hole.
                 continue;
             }
             Optional<Chain.Hole> hole = chain.holes().stream()
@@ -232,6 +237,15 @@ public final class RequestRecord {
                         || chain.summary(chain.stretches.get(0).first()).isFounding()
                 ? 0
                 : chain.latestBefore(0);
+    }
+
+    /** Those that any census has counted. It asks about every part. */
+    Set<Integer> matchingGroups() {
+        Chain chain = chain(Point.START, 0);
+        return chain.stretches.stream()
+                .flatMap(stretch -> chain.summary(stretch.last()).censuses().stream())
+                .map(Recorded.Counted::matchingGroup)
+                .collect(Collectors.toSet());
     }
 
     Chain chain(Point after, long fromMs) {

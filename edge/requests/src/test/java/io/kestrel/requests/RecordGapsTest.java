@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Request;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -160,7 +159,10 @@ final class RecordGapsTest {
     void lostResultsOfAFastClockAreLaterThanTheirGap() throws IOException {
         venue.skewMs = 1_000;
         long fromMs = venue.timeMs + 500;
-        var account = withoutWhatHappensIn(this::cancelOne, () -> rest(1));
+        var account = withoutWhatHappensIn(this::cancelOne, () -> {
+            rest(1);
+            rest(1, inAnotherGroup());
+        });
 
         assertThatThrownBy(() -> count(account, PartTable.RESULTS, fromMs, Long.MAX_VALUE))
                 .isInstanceOf(NotRecordedException.class);
@@ -185,8 +187,22 @@ final class RecordGapsTest {
     }
 
     @Test
-    void aCensusDoesNotHoldBeforeAFastClocksRowsHoweverManyQuietPartsLieBetween() {
-        venue = new TestVenue(1, 6);
+    void orIfOnlyAnotherMatchingGroupsDoes() throws IOException {
+        long fromMs = venue.timeMs + 500;
+        venue.skewMs = 1_000;
+        var account = withoutWhatHappensIn(this::cancelOne, () -> {
+            venue.skewMs = 0;
+            rest(1, inAnotherGroup());
+        });
+
+        assertThatThrownBy(() -> count(account, PartTable.RESULTS, fromMs, Long.MAX_VALUE))
+                .isInstanceOf(NotRecordedException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void aCensusDoesNotHoldBeforeAFastClocksRowsHoweverManyQuietPartsLieBetween(int rules) {
+        venue = new TestVenue(1, rules);
         venue.skewMs = 10_000;
         rest(1);
         long betweenMs = venue.timeMs + venue.skewMs;
@@ -213,10 +229,18 @@ final class RecordGapsTest {
         long lostMs = loseATimeOfAFastClock(5);
         TestCopy copy = copy("a").catchUp();
 
-        KnownBug.expectFailure(
-                "skew-2",
-                "to raise a throwable",
-                () -> assertThatThrownBy(() -> bids(copy, lostMs, false)).isInstanceOf(NotRecordedException.class));
+        assertThatThrownBy(() -> bids(copy, lostMs, false)).isInstanceOf(NotRecordedException.class);
+    }
+
+    @Test
+    void butItIsFromThatGroupsNextOrderOn() throws IOException {
+        TestCopy copy = copy("a");
+        rest(1);
+        copy.catchUp();
+        venue.lose(() -> venue.timeMs += 100, true);
+        rest(1);
+
+        assertThat(bids(copy.catchUp(), venue.timeMs, false)).isEqualTo(Map.of(50L, BigInteger.TWO));
     }
 
     @Test
@@ -263,11 +287,8 @@ final class RecordGapsTest {
         var book = new PastBook(TestVenue.INSTRUMENTS.get(0), venue.timeMs - 10_000);
         RequestRecord record = withoutWhatHappensIn(() -> rest(1), () -> {}).record();
 
-        KnownBug.expectFailure(
-                "shelf-4",
-                "to raise a throwable",
-                () -> assertThatThrownBy(() -> book.add(record, () -> {}, generation -> false))
-                        .isInstanceOf(NotRecordedException.class));
+        assertThatThrownBy(() -> book.add(record, () -> {}, generation -> false))
+                        .isInstanceOf(NotRecordedException.class);
     }
 
     /** Returns matching's time in the middle of what a restore loses. */
@@ -624,11 +645,23 @@ final class RecordGapsTest {
         venue.drain();
     }
 
+    private static int inAnotherGroup() {
+        return TestVenue.INSTRUMENTS.stream()
+                .filter(other -> other.matchingGroup() != TestVenue.INSTRUMENTS.get(0).matchingGroup())
+                .findFirst()
+                .orElseThrow()
+                .id();
+    }
+
     private void rest(int orders) {
+        rest(orders, 1);
+    }
+
+    private void rest(int orders, int instrument) {
         for (int order = 0; order < orders; order++) {
             Request request = new Request();
             request.account = 1;
-            request.instrument = 1;
+            request.instrument = instrument;
             request.buy = true;
             request.price = 50;
             request.quantity = 1;
