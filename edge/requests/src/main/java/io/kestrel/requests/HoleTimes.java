@@ -1,14 +1,11 @@
 package io.kestrel.requests;
 
+import io.kestrel.protocol.Recorded.Point;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Map;
-import io.kestrel.protocol.Recorded;
-import io.kestrel.protocol.Recorded.Point;
 import java.util.HashSet;
-import java.util.OptionalLong;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Says whether a hole may have an account's rows of some times. Requests have order management's time, and results have matching's

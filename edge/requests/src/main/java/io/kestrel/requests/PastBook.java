@@ -307,7 +307,8 @@ public final class PastBook {
             Stretch stretch = chain.stretches.get(at);
             if (hasRowOfMatching(record, stretch, rowMs -> timeMs < rowMs && rowMs <= nextMs)) {
                 return true;
-            } else if (stretch.lastMs() <= timeMs && chain.summary(stretch.last()).reachedMs(instrument.matchingGroup()) > 0) {
+            } else if (stretch.lastMs() <= timeMs
+                    && chain.summary(stretch.last()).reachedMs(instrument.matchingGroup()) > 0) {
                 return false;
             }
         }

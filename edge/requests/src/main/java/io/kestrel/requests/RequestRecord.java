@@ -1,10 +1,8 @@
 package io.kestrel.requests;
 
-import io.kestrel.protocol.Recorded;
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.kestrel.client.KestrelException;
 import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Recorded.Point;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,10 +14,12 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
@@ -108,8 +108,11 @@ public final class RequestRecord {
             Chain chain = chain(after, listedFromMs);
             if (listedFromMs != 0
                     && (chain.stretches.stream().map(Stretch::life).distinct().count() > 1
-                            || (table == PartTable.RESULTS && !chain.stretches.isEmpty() && chain.matchedBefore(0) == 0))) {
-                // A life may go on from a point long before the last one's end. And where no cut bounds the earlier results,
+                            || (table == PartTable.RESULTS
+                                    && !chain.stretches.isEmpty()
+                                    && chain.matchedBefore(0) == 0))) {
+                // A life may go on from a point long before the last one's end. And where no cut bounds the earlier
+                // results,
                 // listing their parts is the cheapest way to rule out a hole.
                 continue;
             }

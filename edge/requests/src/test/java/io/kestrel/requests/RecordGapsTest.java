@@ -288,7 +288,7 @@ final class RecordGapsTest {
         RequestRecord record = withoutWhatHappensIn(() -> rest(1), () -> {}).record();
 
         assertThatThrownBy(() -> book.add(record, () -> {}, generation -> false))
-                        .isInstanceOf(NotRecordedException.class);
+                .isInstanceOf(NotRecordedException.class);
     }
 
     /** Returns matching's time in the middle of what a restore loses. */
@@ -647,7 +647,8 @@ final class RecordGapsTest {
 
     private static int inAnotherGroup() {
         return TestVenue.INSTRUMENTS.stream()
-                .filter(other -> other.matchingGroup() != TestVenue.INSTRUMENTS.get(0).matchingGroup())
+                .filter(other ->
+                        other.matchingGroup() != TestVenue.INSTRUMENTS.get(0).matchingGroup())
                 .findFirst()
                 .orElseThrow()
                 .id();

@@ -1,6 +1,7 @@
 package io.kestrel.api;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.monitoring.RequestHead;
 import io.kestrel.monitoring.WebServer;
 import io.kestrel.platform.Address;
 import io.netty.bootstrap.ServerBootstrap;
@@ -172,8 +173,10 @@ final class ApiPort implements AutoCloseable {
             boolean keep = HttpUtil.isKeepAlive(request);
             if (request.decoderResult().isFailure()) {
                 send(context, Desk.error(400, "this is not an HTTP request, or its head is too long"), false);
-            } else if (tls == null && !WebServer.namesLoopback(request)) {
-                send(context, Desk.error(403, "use localhost or a loopback address as the host's name"), false);
+            } else if (!RequestHead.hasSingleHost(request)) {
+                send(context, Desk.error(400, RequestHead.NO_SINGLE_HOST), false);
+            } else if (tls == null && !RequestHead.namesLoopback(request)) {
+                send(context, Desk.error(403, RequestHead.NOT_LOOPBACK), false);
             } else {
                 desk.take(request, address, context.executor(), response -> send(context, response, keep));
             }
@@ -186,9 +189,7 @@ final class ApiPort implements AutoCloseable {
 
         private void send(ChannelHandlerContext context, FullHttpResponse response, boolean keep) {
             response.headers()
-                    .set(HttpHeaderNames.CONNECTION, keep ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE)
-                    .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                    .set("x-content-type-options", "nosniff");
+                    .set(HttpHeaderNames.CONNECTION, keep ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
             awaitCaller(context);
             context.writeAndFlush(response).addListener(written -> {
                 if (keep && written.isSuccess()) {

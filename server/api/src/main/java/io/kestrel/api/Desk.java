@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
+import io.kestrel.monitoring.RequestHead;
 import io.kestrel.monitoring.WebPage;
+import io.kestrel.monitoring.WebServer;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.MalformedException;
@@ -29,6 +31,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a request's route, checks its key and its caller's share, and has a worker answer it. Call it on the sockets' one thread. */
@@ -57,8 +60,10 @@ final class Desk implements AutoCloseable {
         limits = new CallerLimits(callsASecond);
     }
 
-    /** Gives the response to {@code done}, on {@code thread}, which is the one that calls this. */
-    void take(FullHttpRequest request, String address, Executor thread, Consumer<FullHttpResponse> done) {
+    /** Gives the response to {@code sender}, on {@code thread}, which is the one that calls this. */
+    void take(FullHttpRequest request, String address, Executor thread, Consumer<FullHttpResponse> sender) {
+        List<ApiRoute> there = routesAt(RequestHead.target(request).rawPath());
+        Consumer<FullHttpResponse> done = response -> sender.accept(withHeadersOf(there, response));
         String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
         if (!authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             admit(request, address, NO_KEY, thread, done);
@@ -94,7 +99,7 @@ final class Desk implements AutoCloseable {
         CallerLimits.Share share = null;
         try {
             share = limits.admit(caller == null ? address : caller.toString(), System.nanoTime());
-            var uri = new QueryStringDecoder(request.uri());
+            var uri = RequestHead.target(request);
             ApiRoute route = routeOf(request.method().name(), uri.rawPath());
             requireScope(route.access(), caller, objection);
             queue(route, key, fieldsOf(route, request, uri), share, thread, done);
@@ -123,15 +128,39 @@ final class Desk implements AutoCloseable {
         return response;
     }
 
+    private List<ApiRoute> routesAt(String path) {
+        return routes.stream().filter(route -> route.path().equals(path)).toList();
+    }
+
+    /** The port's codec leaves out the body of an answer to HEAD. */
     private ApiRoute routeOf(String method, String path) {
-        List<ApiRoute> there =
-                routes.stream().filter(route -> route.path().equals(path)).toList();
+        List<ApiRoute> there = routesAt(path);
         return there.stream()
-                .filter(route -> route.method().equals(method))
+                .filter(route -> route.method().equals(method.equals("HEAD") ? "GET" : method))
                 .findFirst()
                 .orElseThrow(() -> there.isEmpty()
                         ? new Refusal(404, "no such path; see /v1/openapi.json")
-                        : new Refusal(405, "this path takes " + there.get(0).method()));
+                        : new Refusal(405, "this path takes " + methodsOf(there)));
+    }
+
+    private static String methodsOf(List<ApiRoute> there) {
+        return there.stream()
+                .map(route -> route.method().equals("GET") ? "GET, HEAD" : route.method())
+                .sorted()
+                .collect(Collectors.joining(", "));
+    }
+
+    /** A page of any origin may read whatever a path answers that needs no key, errors included. */
+    private static FullHttpResponse withHeadersOf(List<ApiRoute> there, FullHttpResponse response) {
+        if (response.status().code() == 405) {
+            response.headers().set(HttpHeaderNames.ALLOW, methodsOf(there));
+        }
+        if (there.stream().allMatch(route -> route.access() == ApiRoute.Access.ANYONE)) {
+            response.headers()
+                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, HttpHeaderNames.RETRY_AFTER);
+        }
+        return response;
     }
 
     private static void requireScope(ApiRoute.Access access, @Nullable Identity caller, @Nullable Refusal objection) {
@@ -191,12 +220,7 @@ final class Desk implements AutoCloseable {
 
     private FullHttpResponse answer(ApiRoute route, @Nullable Key caller, CallFields fields) {
         try {
-            FullHttpResponse response =
-                    json(200, route.handler().answer(caller, fields).toString());
-            if (route.access() == ApiRoute.Access.ANYONE) {
-                response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
-            }
-            return response;
+            return json(200, route.handler().answer(caller, fields).toString());
         } catch (KestrelException e) {
             // The cause may name the cluster's hosts, or other accounts.
             boolean inside = caller != null
@@ -226,6 +250,7 @@ final class Desk implements AutoCloseable {
     }
 
     private static FullHttpResponse json(int status, String body) {
-        return WebPage.response(status, "application/json", (body + "\n").getBytes(StandardCharsets.UTF_8));
+        return WebServer.withUsualHeaders(
+                WebPage.response(status, "application/json", (body + "\n").getBytes(StandardCharsets.UTF_8)));
     }
 }

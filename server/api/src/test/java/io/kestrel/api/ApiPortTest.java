@@ -96,6 +96,33 @@ class ApiPortTest {
     }
 
     @Test
+    void aPageOfAnotherOriginCanReadEveryAnswerOfAPublicPathAndNoOther() throws IOException {
+        for (String call : List.of("GET /open?n=1", "GET /open", "PUT /open", "GET /none")) {
+            assertThat(exchange(request(call, "", "", "close")))
+                    .contains("access-control-allow-origin: *", "access-control-expose-headers: retry-after");
+        }
+        assertThat(exchange(request("GET /own?n=1", "", "", "close"))).doesNotContain("access-control");
+    }
+
+    @Test
+    void headAllowDateHostAndAWholeUrlAreAsHttpRequires() throws IOException {
+        assertThat(exchange(
+                        request("HEAD /open?n=1", "", "", "keep-alive") + request("GET /open?n=2", "", "", "close")))
+                .startsWith("HTTP/1.1 200")
+                .containsPattern("date: \\w{3}, \\d\\d \\w{3} \\d{4} [0-9:]{8} GMT")
+                .doesNotContain("\"1\"")
+                .endsWith("\"2\"\n");
+        assertThat(exchange(request("PUT /open", "", "", "close"))).contains("allow: GET, HEAD\r\n");
+        assertThat(exchange(request("HEAD /admin", "", "", "close"))).contains(" 405 ", "allow: POST\r\n");
+        assertThat(exchange(request("GET http://localhost:1/open?n=3", "", "", "close")))
+                .endsWith("\"3\"\n");
+        assertThat(exchange(request("GET http://example.com/open?n=3", "", "", "close")))
+                .startsWith("HTTP/1.1 403");
+        assertThat(exchange("GET /open?n=1 HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 400");
+        assertThat(exchange("GET /open?n=1 HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
     void anotherClustersKeyAndTheRecoveryKeyAreRefused() throws IOException {
         String foreign = Keys.format(new Keys(Keys.newClusterSecret()).issue(new Identity(Scope.ADMIN, "alice", 1)));
         String recovery = Keys.format(keys.issue(Identity.RECOVERY));
@@ -165,7 +192,7 @@ class ApiPortTest {
 
         assertThat(exchange(request("GET /open?n=1", "", "", "close")))
                 .startsWith("HTTP/1.1 429")
-                .contains("retry-after: 1");
+                .contains("retry-after: 1", "access-control-allow-origin: *");
         assertThat(exchange(request("GET /open?n=1", key, "", "close"))).startsWith("HTTP/1.1 200");
     }
 

@@ -21,11 +21,11 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Date;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +33,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class WebServer implements AutoCloseable {
     static final int MAX_CONNECTIONS = 128;
 
-    private static final Pattern LOOPBACK = Pattern.compile("(?i)(localhost|127(\\.[0-9]+){3}|\\[::1])(:[0-9]+)?");
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final long REQUEST_SECONDS = 5;
     private static final long RESPONSE_SECONDS = 15;
@@ -98,10 +96,14 @@ public final class WebServer implements AutoCloseable {
         return local;
     }
 
-    /** Without TLS, any web site could otherwise point its own name here, and read through the operator's browser. */
-    public static boolean namesLoopback(HttpRequest request) {
-        String host = request.headers().get(HttpHeaderNames.HOST);
-        return host == null || LOOPBACK.matcher(host).matches();
+    /** What every answer has, here and in the API. */
+    @SuppressWarnings("JavaUtilDate") // Netty formats only that.
+    public static FullHttpResponse withUsualHeaders(FullHttpResponse response) {
+        response.headers()
+                .set(HttpHeaderNames.DATE, new Date())
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .set("x-content-type-options", "nosniff");
+        return response;
     }
 
     public int port() {
@@ -144,10 +146,13 @@ public final class WebServer implements AutoCloseable {
         if (request.decoderResult().isFailure()) {
             return WebPage.line(400, "this is not an HTTP request");
         }
-        WebPage page = pages.get(new QueryStringDecoder(request.uri()).rawPath());
-        if (tls == null && !namesLoopback(request)) {
-            return WebPage.line(403, "use localhost or a loopback address as the host's name");
+        if (!RequestHead.hasSingleHost(request)) {
+            return WebPage.line(400, RequestHead.NO_SINGLE_HOST);
         }
+        if (tls == null && !RequestHead.namesLoopback(request)) {
+            return WebPage.line(403, RequestHead.NOT_LOOPBACK);
+        }
+        WebPage page = pages.get(RequestHead.target(request).rawPath());
         if (page == null) {
             return WebPage.line(404, "no such page");
         }
@@ -204,10 +209,9 @@ public final class WebServer implements AutoCloseable {
             if (channel.isOpen()) {
                 awaited.add(channel);
             }
-            response.headers()
+            withUsualHeaders(response)
+                    .headers()
                     .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
-                    .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                    .set("x-content-type-options", "nosniff")
                     .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'");
             channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
         }
