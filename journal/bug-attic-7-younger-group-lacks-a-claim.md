@@ -1,6 +1,6 @@
 # attic-7: a group that is younger than the backup does not get a broker's claim
 
-**Fixed, except after a forced admission under rules 5.**
+**Fixed.**
 
 Found by a model that tested the recovery fixes. After a backup, a second order-management group and its accounts were added, and their broker logged on. The backup was restored, and the accounts were added again, as the manual says.
 The restore named the claim and `history` showed it. Yet a trade key of those accounts logged on, and its order was accepted. This breaks BRK-2.
@@ -20,14 +20,15 @@ So every group is asked now. One that is under rules 5 and lacks the claim canno
 
 **Cost.** Three more queries to each group when accounts are added to a venue with several. Under rules 5 each member is also asked for its release, and a frozen one costs 2 s.
 
-**Left.** A forced admission under rules 5 forgets a claim that its survivor lacks, even if another group has it. Those rules are frozen and have no entry that could carry one, and the new rules cannot start without a leader.
-The accounts that the group already has are then open to trade keys until the broker logs on again. No fix was tried. `setup`, which ends an upgrade, could copy the claims, but that would only shorten the time.
+**Last, a forced admission under rules 5** forgot a claim that its survivor lacked, even if another group had it. Those rules are frozen and have no entry that could carry one, and the new rules could not start without a leader.
+Now no group serves under rules 5: nodes of 0.5.0 are refused, and a new leader starts rules 6 before its era. So the command collects claims whatever rules a group's log has, and the era's entry keeps them.
+The plan had been for such a leader to take no traders' input until rules 6 began. Dropping those nodes made that needless, and also the refusal and the extra queries above.
 
 **Tests.** In `RecoveredClaimsTest`:
 
 | Test | Shows |
 | --- | --- |
 | `aRestoreKeepsOneInAGroupThatIsYoungerThanTheBackup` | The first fix |
-| `alsoWhileTheRestoredVenueHasTheFifthRules` | The second. Without it the trade key logged on |
-| `aGroupThatCannotLearnOfOne*` | The refusal, and what is left as an expected failure |
+| `alsoWhenTheBackupHasTheFifthRules` | The second. Without it the trade key logged on |
+| `aSurvivorUnderTheFifthRulesLearnsOfOne` | The forced admission. It was an expected failure |
 | `anUpgradeAlone*` | That an upgrade alone does not lead here, and that accounts can be added during one |

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -214,13 +215,7 @@ public final class OmsClient {
 
     /** Every revoked key, oldest first. */
     public List<Identity> revocations() {
-        List<Identity> keys = new ArrayList<>();
-        for (boolean more = true; more; ) {
-            OmsReply.Revocations page = query(new OmsCall.GetRevocations(keys.size()), OmsReply.Revocations.class);
-            keys.addAll(page.keys());
-            more = page.more();
-        }
-        return keys;
+        return KeyBans.revokedIn(page -> query(page, OmsReply.Revocations.class));
     }
 
     /** Visits every page. Pages are read at different moments, so they add up only while nothing trades. */

@@ -11,10 +11,13 @@ import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.BusCall;
-import io.kestrel.testkit.KnownBug;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.OmsReply;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -28,7 +31,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecoveredClaimsTest {
     private static final String CLAIM = "claim accounts 1-5 for broker key 1";
     private static final String ADD_TO_THE_SECOND = "add-accounts --from 21 --to 25 --oms-group 2";
-    private static final String LET_IN = "type of {\"type\":\"logged_on\"";
 
     @TempDir
     private Path dir;
@@ -68,34 +70,51 @@ class RecoveredClaimsTest {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
             Disks disks = new Disks(local, dir);
             Path stale = disks.copyOf("oms-1-a");
+            Path staleSecond = disks.copyOf("oms-2-a");
             claimUnpublishedBy(local, List.of("oms-1-a"));
             if (onlyInTheLedger) {
                 NodeConfig ledger = local.process("ledger-1").node();
                 String claims = "SELECT COUNT(*) FROM changes WHERE detail LIKE 'claim%'";
                 assertThat(Await.until(TestCluster.PATIENCE, () -> KeeperFaultsTest.number(ledger, claims) > 0))
                         .isTrue();
-                local.ok("stop oms-2-a");
+                disks.startOn("oms-2-a", staleSecond);
             }
 
             disks.force("oms-1-a", stale);
+            if (onlyInTheLedger) {
+                forceTheSecond(local);
+            }
             assertClaimed(local);
         }
     }
 
     @Test
-    void aForcedAdmissionKeepsOneThatOnlyAStoppedGroupHas() throws Exception {
+    void aForcedAdmissionWaitsForAStoppedGroupAndKeepsOneThatOnlyItsLogHas() throws Exception {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
             Disks disks = new Disks(local, dir);
             Path stale = disks.copyOf("oms-1-a");
-            claimUnpublishedBy(local, List.of("oms-1-a", "oms-2-a"));
+            local.ok("stop bus-1-a");
+            claim(local, "1-20");
+            local.ok("stop oms-1-a");
+            Path second = outdatedCopyOfTheSecond(disks);
+            local.ok("start bus-1-a");
+            local.leaderOf("bus-1");
+            disks.startOn("oms-1-a", stale);
+            local.run("force-admission --accept-data-loss oms-1-a").failedWith(1, "no member of oms-2 answers");
+            disks.startOn("oms-2-a", second);
 
-            disks.force("oms-1-a", stale);
-            KnownBug.expectFailure("latch-3", LET_IN, () -> assertClaimed(local));
+            local.ok("force-admission --accept-data-loss oms-1-a");
+
+            try (Cluster cluster = local.open()) {
+                assertThat(claimsIn(cluster, 1)).hasSize(1);
+            }
+            forceTheSecond(local);
+            assertClaimed(local);
         }
     }
 
     @Test
-    void andARevocationThatOnlyAStoppedGroupStillHas() throws Exception {
+    void andARevocationThatOnlyAGroupWithoutALeaderStillHas() throws Exception {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2")) {
             Disks disks = new Disks(local, dir);
             Path stale = disks.copyOf("oms-1-a");
@@ -121,21 +140,47 @@ class RecoveredClaimsTest {
             disks.erase("ledger-1");
             local.ok("start ledger-1");
             local.ok("await ledger-1");
-            local.ok("stop oms-2-a");
+            disks.startOn("oms-2-a", outdatedCopyOfTheSecond(disks));
 
             assertThat(disks.force("oms-1-a", stale)).anyMatch(line -> line.contains("nor a ledger can supply"));
-            local.ok("up");
 
             try (Cluster cluster = local.open()) {
-                List<OmsClient> groups = cluster.venue().groups();
-                assertThat(groups.get(1).revocations()).hasSize(1);
-                List<Identity> revoked = groups.get(0).revocations();
-                KnownBug.expectFailure(
-                        "latch-3",
-                        "revoked in oms-1",
-                        () -> assertThat(revoked).as("revoked in oms-1").hasSize(1));
+                assertThat(cluster.venue().groups().get(0).revocations()).hasSize(1);
             }
         }
+    }
+
+    @Test
+    void theSetupSpreadsWhatAnyGroupHoldsAgainstKeys() throws Exception {
+        try (TestCluster local = new TestCluster(dir).up("--replicas 1 --oms-groups 2");
+                Cluster cluster = local.open()) {
+            List<OmsClient> groups = cluster.venue().groups();
+            Identity revoked = new Identity(Scope.TRADE, "7", 1);
+            groups.get(1).change(new OmsChange.Revoke(revoked));
+            groups.get(1).copyClaim(new Identity(Scope.BROKER, "1-5", 1));
+
+            local.ok("setup");
+
+            assertThat(groups.get(0).revocations()).containsExactly(revoked);
+            assertClaimed(local);
+        }
+    }
+
+    /** The group has led once more since, so a node that starts on this has all its entries that matter, but cannot lead. */
+    private static Path outdatedCopyOfTheSecond(Disks disks) throws IOException {
+        Path copy = disks.copyOfStopped("oms-2-a");
+        disks.local().ok("start oms-2-a");
+        disks.local().leaderOf("oms-2");
+        disks.local().ok("stop oms-2-a");
+        return copy;
+    }
+
+    private static void forceTheSecond(TestCluster local) {
+        local.ok("force-admission --accept-data-loss oms-2-a");
+    }
+
+    private static List<Identity> claimsIn(Cluster cluster, int group) {
+        return cluster.venue().groups().get(group - 1).query(new OmsCall.GetClaims(), OmsReply.Claims.class).keys();
     }
 
     @Test
@@ -189,13 +234,22 @@ class RecoveredClaimsTest {
             old.ok(local, ADD_TO_THE_SECOND);
             claim(local, "19-25");
             local.ok("down");
-            startWithoutGateways(local);
+            for (String node : List.of("bus-1-a", "matching-1-a", "oms-1-a", "ledger-1")) {
+                local.ok("start " + node);
+            }
+            for (String group : List.of("bus-1", "matching-1", "oms-1")) {
+                local.leaderOf(group);
+            }
             disks.force("oms-2-a", stale);
 
+            // Before any setup, which would copy it.
+            try (Cluster cluster = local.open()) {
+                assertThat(claimsIn(cluster, 2)).hasSize(1);
+            }
             local.ok("up");
             Upgrades.awaitNewestRules(local, "oms-2");
             // The group had this account all along.
-            KnownBug.expectFailure("attic-7", LET_IN, () -> assertClaimed(local, 20));
+            assertClaimed(local, 20);
             assertThat(local.ok(ADD_TO_THE_SECOND)).containsExactly("added 5 accounts");
             assertClaimed(local, 21);
         }

@@ -7,6 +7,7 @@ import io.kestrel.platform.Network;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Worker;
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Since;
@@ -30,11 +31,17 @@ import java.util.random.RandomGenerator;
  * that write nothing, so the node itself stays as it was.
  */
 public final class Rehearsal {
-    /** Where the log leads, and those of the given tails at which it has other messages. {@code rules} is the version that it starts. */
+    /**
+     * Where the log leads, and those of the given tails at which it has other messages.
+     *
+     * @param rules the version that it starts
+     * @param bans one from order management, unless the node is of 0.6.0
+     */
     public record Findings(
             Positions positions,
             List<NodeStatus.Input> contradicted,
-            @Since(6) int rules) {
+            @Since(6) int rules,
+            @Since(7) List<KeyBans> bans) {
         public static final Codec<Findings> CODEC = Codec.of(Findings.class);
     }
 
@@ -62,6 +69,7 @@ public final class Rehearsal {
             Replay log,
             ComputeWorker worker,
             Function<Outboxes, Machine> factory,
+            Function<Machine, List<KeyBans>> bansOf,
             List<NodeStatus.Input> tails)
             throws IOException {
         Rehearsal rehearsal =
@@ -72,7 +80,7 @@ public final class Rehearsal {
             log.into(adapter);
             // The last entry may have paused, and written more since it was reported.
             rehearsal.unreached.removeIf(rehearsal::compare);
-            return new Findings(adapter.positions(), rehearsal.contradicted, adapter.startedRules());
+            return new Findings(adapter.positions(), rehearsal.contradicted, adapter.startedRules(), bansOf.apply(adapter.machine()));
         } finally {
             adapter.machine().discard();
         }

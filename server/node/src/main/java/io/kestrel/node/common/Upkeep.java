@@ -8,9 +8,12 @@ import io.kestrel.node.port.KnownRevocations;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Eras;
+import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.ReplicaView;
@@ -177,6 +180,12 @@ public final class Upkeep {
         return "";
     }
 
+    private List<KeyBans> bansOf(Machine spare) {
+        return Streams.kind(group).equals("oms")
+                ? List.of(KeyBans.askedOf(query -> OmsReply.CODEC.decode(spare.onQuery(OmsCall.CODEC.encode(query)))))
+                : List.of();
+    }
+
     /** This stops the loop for as long as a restart would take, which costs a group with no leader nothing. */
     private String rehearse(List<NodeStatus.Input> tails, Consumer<DirectBuffer> reply) {
         if (replica.hasLeader()) {
@@ -184,7 +193,7 @@ public final class Upkeep {
         }
         try {
             reply.accept(Rehearsal.Findings.CODEC.encode(
-                    Rehearsal.run(platform, disk, replay, adapter.worker(), machines, tails)));
+                    Rehearsal.run(platform, disk, replay, adapter.worker(), machines, this::bansOf, tails)));
             return "";
         } catch (IOException e) {
             return "its snapshot cannot be read: " + e.getMessage();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeClient;
-import io.kestrel.client.OmsClient;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Await;
@@ -12,10 +11,9 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
-import io.kestrel.protocol.OmsCall;
-import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.Positions;
@@ -35,7 +33,6 @@ import java.util.stream.Stream;
 
 /** Admits a member of a group that has lost its majority, unless the rest of the cluster shows that it lacks entries. */
 public final class Survivor {
-    private static final int CLAIMS_SINCE_RULES = 6;
     private static final Duration CALL = Duration.ofSeconds(30);
     private static final Duration REHEARSAL = Duration.ofMinutes(10);
 
@@ -80,11 +77,10 @@ public final class Survivor {
         ClusterStatus status = cluster.status();
         collectRevocations(status);
         // Only a member that is prepared here can be the first to lead.
-        for (NodeState member : status.group(group)) {
-            if (member.name().equals(name) || mayLeadFirst(member)) {
-                prepare(member.name());
-            }
-        }
+        List<NodeState> prepared = status.group(group).stream()
+                .filter(member -> member.name().equals(name) || mayLeadFirst(member))
+                .toList();
+        prepared.forEach(member -> prepare(member.name()));
         cluster.replica(name).control(NodeMessage.ForceAdmission::new, CALL);
         // It is stored by the time that the member says so.
         if (!Await.until(CALL, () -> !cluster.node(name).status(CALL).role().equals("recovering"))) {
@@ -93,14 +89,18 @@ public final class Survivor {
         report.accept(name + " is admitted");
     }
 
-    /** A log that can beat the survivor's has all that the survivor saw committed, but may end in entries that never were. */
+    /** A log that can beat the survivor's has all that the survivor saw committed, but may end in entries that never were. Its bans are kept either way. */
     private boolean mayLeadFirst(NodeState member) {
         NodeStatus status = member.replica();
         if (status == null) {
             return false;
         }
-        boolean agrees =
-                status.lastIndex() == 0 || tails().isEmpty() || agrees(rehearse(cluster, member.name(), tails()));
+        boolean agrees = true;
+        if (status.lastIndex() > 0 && !tails().isEmpty()) {
+            Rehearsal.Findings findings = rehearse(cluster, member.name(), tails());
+            findings.bans().forEach(this::keep);
+            agrees = agrees(findings);
+        }
         if (!agrees) {
             report.accept(member.name() + " will not lead: its log gives other messages than were published."
                     + " If no leader is elected, stop it and empty its folder");
@@ -125,7 +125,8 @@ public final class Survivor {
                     "Senders will refill the bus. If it is behind a trim point, or has lost consumers, run repair-bus.");
         } else {
             requireNoBetterMember(status, node.status(CALL));
-            others.putAll(new Witnesses(cluster, name, report).ask(status));
+            Witnesses witnesses = new Witnesses(cluster, name, report);
+            others.putAll(witnesses.ask(status));
             Positions own = requireNothingMissing();
             if (Streams.kind(group).equals("oms")) {
                 lostChanges(own).forEach(change -> report.accept("WILL BE LOST: " + change));
@@ -135,33 +136,31 @@ public final class Survivor {
                 if (!exchanges.all().isEmpty()) {
                     report.accept("Trading states stay as matching has them, even those that a lost change has set.");
                 }
+                witnesses.askForBans(status).forEach(this::keep);
                 describeUnseenLoss(status, own);
             }
         }
     }
 
-    /** Every order-management group is told of every revocation. A rehearsal shows only the keys that reach replicas. */
-    private void collectRevocations(ClusterStatus status) throws IOException {
-        for (String oms : wiring.ofKind("oms")) {
+    private void keep(KeyBans bans) {
+        revoked.addAll(bans.revoked());
+        claims.addAll(bans.claims());
+    }
+
+    /** Every order-management group is told of every revocation. For a survivor of that kind, they have all been asked. */
+    private void collectRevocations(ClusterStatus status) {
+        others.values().forEach(other -> revoked.addAll(other.revoked()));
+        for (String oms : Streams.kind(group).equals("oms") ? List.<String>of() : wiring.ofKind("oms")) {
             if (status.leader(oms).isPresent()) {
-                OmsClient other =
-                        cluster.venue().groups().get(Streams.source(oms) - 1).within(CALL);
-                revoked.addAll(other.revocations());
-                if (Streams.kind(group).equals("oms") && other.venue().rulesVersion() >= CLAIMS_SINCE_RULES) {
-                    claims.addAll(other.query(new OmsCall.GetClaims(), OmsReply.Claims.class)
-                            .keys());
-                }
-            } else if (!oms.equals(group) && Streams.kind(group).equals("oms")) {
-                // It cannot be asked, but the ledgers and the bus have what it has published.
-                var published = new LostChanges(
-                        new Remains(cluster, false), Streams.changes(Streams.source(oms)), 0, Long.MAX_VALUE);
-                revoked.addAll(published.revoked());
-                claims.addAll(published.claims());
-            } else if (!oms.equals(group) && others.isEmpty()) {
+                revoked.addAll(cluster.venue()
+                        .groups()
+                        .get(Streams.source(oms) - 1)
+                        .within(CALL)
+                        .revocations());
+            } else if (others.isEmpty()) {
                 report.accept(oms + " has no leader to say which keys are revoked; run setup once it has one");
             }
         }
-        others.values().forEach(other -> revoked.addAll(other.revoked()));
     }
 
     private void prepare(String member) {

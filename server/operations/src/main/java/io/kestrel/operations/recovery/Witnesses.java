@@ -3,6 +3,7 @@ package io.kestrel.operations.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.OmsClient;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Await;
@@ -12,7 +13,9 @@ import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.Positions;
@@ -37,6 +40,12 @@ final class Witnesses {
     private final String group;
     private final Consumer<String> report;
     private final Map<String, Positions> others = new TreeMap<>();
+    private final List<KeyBans> bans = new ArrayList<>();
+
+    /** Asks one group. */
+    private interface Question {
+        void ask(ClusterStatus status, String other) throws IOException;
+    }
 
     Witnesses(Cluster cluster, String survivor, Consumer<String> report) {
         this.cluster = cluster;
@@ -49,7 +58,7 @@ final class Witnesses {
     Map<String, Positions> ask(ClusterStatus status) throws IOException {
         for (String other : cluster.config().replicatedGroups()) {
             if (!Streams.kind(other).equals(Streams.kind(group))) {
-                askThroughAnElection(status, other);
+                askThroughAnElection(status, other, this::askGroup);
             }
         }
         for (NodeConfig ledger : Ledgers.all(cluster.config())) {
@@ -62,6 +71,37 @@ final class Witnesses {
             others.forEach((holder, held) -> held.inputs().forEach(input -> requireSenderHolds(status, holder, input)));
         }
         return others;
+    }
+
+    /** What the other order-management groups hold against keys. Each may be the last to know of a revocation or a claim. */
+    List<KeyBans> askForBans(ClusterStatus status) throws IOException {
+        for (String other : new Wiring(cluster.config()).ofKind("oms")) {
+            if (!other.equals(group)) {
+                askThroughAnElection(status, other, this::askForBans);
+            }
+        }
+        return bans;
+    }
+
+    private void askForBans(ClusterStatus status, String other) throws IOException {
+        if (status.leader(other).isPresent()) {
+            OmsClient leader =
+                    cluster.venue().groups().get(Streams.source(other) - 1).within(CALL);
+            bans.add(KeyBans.askedOf(query -> leader.query(query, OmsReply.class)));
+            return;
+        }
+        for (NodeState member : membersToRehearse(status, other)) {
+            List<KeyBans> found = Survivor.rehearse(cluster, member.name(), List.of()).bans();
+            if (found.isEmpty()) {
+                throw new KestrelException(member.name() + " runs an earlier release, which cannot say without a leader"
+                        + " which keys are revoked. Restart it on this one");
+            }
+            bans.addAll(found);
+        }
+        // Its members may have lost entries too.
+        var published = new LostChanges(
+                new Remains(cluster, false), Streams.changes(Streams.source(other)), 0, Long.MAX_VALUE);
+        bans.add(new KeyBans(List.copyOf(published.revoked()), List.copyOf(published.claims())));
     }
 
     /** A trade comes from a result. Only the order management that settled it can show that the survivor has that result. */
@@ -106,14 +146,14 @@ final class Witnesses {
     }
 
     /** A member refuses to rehearse once it knows of a leader, which shows as one only when it has applied its log. */
-    private void askThroughAnElection(ClusterStatus status, String other) throws IOException {
+    private void askThroughAnElection(ClusterStatus status, String other, Question question) throws IOException {
         try {
-            askGroup(status, other);
+            question.ask(status, other);
         } catch (KestrelException e) {
             if (!String.valueOf(e.getMessage()).endsWith(other + " has a leader")) {
                 throw e;
             }
-            askGroup(
+            question.ask(
                     Await.value(
                                     CALL,
                                     () -> Optional.of(cluster.status())
@@ -126,6 +166,19 @@ final class Witnesses {
 
     /** A group with no leader has not applied its log. Whatever input is in that log, its sender had committed. */
     private void askGroup(ClusterStatus status, String other) {
+        status.leader(other)
+                .ifPresentOrElse(
+                        leader ->
+                                others.put(other, withoutGuests(other, Positions.of(requireNonNull(leader.replica())))),
+                        () -> membersToRehearse(status, other).forEach(member -> others.put(
+                                member.name(),
+                                withoutGuests(
+                                        other,
+                                        Survivor.rehearse(cluster, member.name(), List.of())
+                                                .positions()))));
+    }
+
+    private List<NodeState> membersToRehearse(ClusterStatus status, String other) {
         List<NodeState> answering = status.group(other).stream()
                 .filter(member -> member.replica() != null)
                 .toList();
@@ -133,19 +186,8 @@ final class Witnesses {
             throw new KestrelException(
                     "no member of " + other + " answers, and " + name + " must be compared with it; start one");
         }
-        if (status.leader(other).isEmpty()) {
-            requireEnoughLogs(other, status.group(other));
-        }
-        status.leader(other)
-                .ifPresentOrElse(
-                        leader ->
-                                others.put(other, withoutGuests(other, Positions.of(requireNonNull(leader.replica())))),
-                        () -> answering.forEach(member -> others.put(
-                                member.name(),
-                                withoutGuests(
-                                        other,
-                                        Survivor.rehearse(cluster, member.name(), List.of())
-                                                .positions()))));
+        requireEnoughLogs(other, status.group(other));
+        return answering;
     }
 
     /** Each commit is in a majority of the logs, to which an empty replacement does not belong. */

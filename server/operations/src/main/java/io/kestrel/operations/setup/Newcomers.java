@@ -112,11 +112,11 @@ final class Newcomers {
     }
 
     /**
-     * A key that was revoked before a group came must not work there. Older rules took revocations that no group can be
+     * A key that any group knows to be revoked must work in none. Older rules took revocations that no group can be
      * given: of subjects that no key can have, and of more keys than a group holds. Those must not keep the venue shut.
      */
     void copyRevocations() throws IOException {
-        List<Identity> revoked = revocations();
+        List<Identity> revoked = revocationsOf(venue.groups());
         for (OmsClient group : venue.groups()) {
             Set<Identity> known = Set.copyOf(group.revocations());
             // A copy needs no confirmation, since the setup after a promotion would make it again.
@@ -133,11 +133,13 @@ final class Newcomers {
                 cluster.config().replicatedGroups().stream()
                         .filter(group -> Streams.kind(group).equals("bus"))
                         .toList(),
-                revocations());
+                revocationsOf(venue.groups().subList(0, 1)));
     }
 
-    private List<Identity> revocations() {
-        return venue.groups().get(0).revocations().stream()
+    private static List<Identity> revocationsOf(List<OmsClient> groups) {
+        return groups.stream()
+                .flatMap(group -> group.revocations().stream())
+                .distinct()
                 .filter(key -> Identity.isSubject(key.subject()))
                 .toList();
     }

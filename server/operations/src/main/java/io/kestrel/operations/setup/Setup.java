@@ -3,6 +3,7 @@ package io.kestrel.operations.setup;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.GroupClaims;
 import io.kestrel.operations.LoggedGroups;
 import io.kestrel.operations.Venue;
 import io.kestrel.operations.site.RecordHandover;
@@ -32,6 +33,7 @@ public final class Setup {
         // A matching group that has an instrument counts as having them.
         newcomers.copyRevocations();
         Venue venue = cluster.venue();
+        GroupClaims.spread(venue.groups());
         venue.listNumberedInstruments(cluster.config().instruments());
         newcomers.copySettings();
         buses.finishSetup();
