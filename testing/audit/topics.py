@@ -34,7 +34,13 @@ def read(bootstrap, cluster_id, stream):
     host, port = bootstrap.split(",")[0].rsplit(":", 1)
     leaders = _leaders((host, int(port)))
     series = _series(leaders, f"kestrel.{cluster_id}.{stream}")
-    return [row for name in series for row in _rows(leaders[name], name, stream)]
+    rows: list[str] = []
+    for name in series:
+        more = _rows(leaders[name], name, stream)
+        # A later topic starts by repeating the end of those before it, exactly.
+        repeats = len(rows) - rows.index(more[0]) if more and more[0] in rows else 0
+        rows += more[repeats:] if more[:repeats] == rows[len(rows) - repeats:][:len(more)] else more
+    return rows
 
 
 def _rows(broker: tuple[str, int] | None, name: str, stream: str) -> list[str]:

@@ -1,8 +1,8 @@
 package io.kestrel.client;
 
 import io.kestrel.platform.Identity;
-import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;

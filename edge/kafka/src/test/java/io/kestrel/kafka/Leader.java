@@ -45,6 +45,7 @@ public final class Leader implements Receiver.Session, AutoCloseable {
     private final Epoch epoch;
     private long producedId;
     private long sentId = -1;
+    private long idAfterFailure = Long.MAX_VALUE;
 
     Leader(KafkaSettings settings, String stream, History history, long generation, long term) {
         this(settings, stream, history, generation, term, new GroupLog());
@@ -71,6 +72,11 @@ public final class Leader implements Receiver.Session, AutoCloseable {
             producedId = id;
             send();
         });
+    }
+
+    /** From its next fence on, it sends nothing beyond this ID. */
+    public void stopAfterTheNextFailureAt(long id) {
+        loop.execute(() -> idAfterFailure = id);
     }
 
     /** Asks for the tail, and returns the consumed ID that comes with it. */
@@ -116,6 +122,7 @@ public final class Leader implements Receiver.Session, AutoCloseable {
     @Override
     public void onFailure(String cause) {
         failures.add(cause);
+        producedId = Math.min(producedId, idAfterFailure);
         sentId = -1;
         receiver.fence(epoch, this);
     }

@@ -65,7 +65,10 @@ public final class StockConsumer {
         return last;
     }
 
-    /** Checks every record's ID, previous ID and checksums, and returns the last ID and checksum. It goes where a closing record says. */
+    /**
+     * Checks every record's ID, previous ID and checksums, and returns the last ID and checksum. It goes where a closing record says, and
+     * allows repeats only at the start of that topic.
+     */
     public static Position readAll(String bootstrap, String topic) {
         return readOn(bootstrap, topic, 0, new CRC32C());
     }
@@ -83,7 +86,7 @@ public final class StockConsumer {
                         return readOn(bootstrap, new String(moved.value(), StandardCharsets.UTF_8), id, crc);
                     }
                     ByteBuffer value = ByteBuffer.wrap(record.value());
-                    if (value.get() != 1) {
+                    if (value.get() != 1 || (id == afterId && value.getLong(13) <= id)) {
                         continue;
                     }
                     assertThat(value.getLong()).as("previous ID").isEqualTo(id);

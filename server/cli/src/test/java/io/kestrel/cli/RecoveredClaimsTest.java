@@ -180,7 +180,11 @@ class RecoveredClaimsTest {
     }
 
     private static List<Identity> claimsIn(Cluster cluster, int group) {
-        return cluster.venue().groups().get(group - 1).query(new OmsCall.GetClaims(), OmsReply.Claims.class).keys();
+        return cluster.venue()
+                .groups()
+                .get(group - 1)
+                .query(new OmsCall.GetClaims(), OmsReply.Claims.class)
+                .keys();
     }
 
     @Test

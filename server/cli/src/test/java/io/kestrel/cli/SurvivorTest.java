@@ -147,7 +147,8 @@ class SurvivorTest {
                 send(link, new NodeMessage.Status(status()));
             } else if (request instanceof NodeMessage.Rehearse rehearse) {
                 leads = busElects && node.group().equals("bus-1");
-                var nothing = new Rehearsal.Findings(new Positions(List.of(), List.of(), List.of(), 0), List.of(), 0, List.of());
+                var nothing = new Rehearsal.Findings(
+                        new Positions(List.of(), List.of(), List.of(), 0), List.of(), 0, List.of());
                 send(
                         link,
                         leads

@@ -80,7 +80,11 @@ public final class Rehearsal {
             log.into(adapter);
             // The last entry may have paused, and written more since it was reported.
             rehearsal.unreached.removeIf(rehearsal::compare);
-            return new Findings(adapter.positions(), rehearsal.contradicted, adapter.startedRules(), bansOf.apply(adapter.machine()));
+            return new Findings(
+                    adapter.positions(),
+                    rehearsal.contradicted,
+                    adapter.startedRules(),
+                    bansOf.apply(adapter.machine()));
         } finally {
             adapter.machine().discard();
         }

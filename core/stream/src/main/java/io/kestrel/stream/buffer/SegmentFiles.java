@@ -21,7 +21,7 @@ final class SegmentFiles {
 
     record Contents(String owner, String stream, Block block) {}
 
-    private static final Envelope<Contents> ENVELOPE = new Envelope<>(Contents.class);
+    static final Envelope<Contents> ENVELOPE = new Envelope<>(Contents.class);
     private static final int MAX_HEADER_BYTES = 512;
 
     private final Disk disk;

@@ -397,6 +397,8 @@ public final class Publisher {
 
         @Override
         public void bookmark(Bookmarks.Mark mark, boolean afterGap, LongConsumer lacking) {
+            // So any trim beyond it is in the log before this entry, and is applied before anything is sent from there.
+            margin.takeBackTo(mark.id());
             if (rules.getAsInt() < Bookmarks.SINCE_RULES) {
                 lacking.accept(0);
                 return;

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  * or a transaction blocks it.
  *
  * @param first the name of the stream's first topic
- * @param firstId where the stream had come to when it moved here, or 1
+ * @param firstId where the stream had come to when it moved here, or 1. A sequel repeats some messages before that
  * @param life the {@link Epoch#life} of the sender that moved here, or 0 for a first topic or a repair's
  */
 public record TopicName(String first, long firstId, long life) {

@@ -35,7 +35,8 @@ import org.apache.kafka.common.header.Header;
  *
  * <p>A restored or forced sender cannot know how far its topic has ever reached, and a stock consumer may hold any offset. So it puts no
  * message there. When it has one, it closes the topic under its fence and moves to a sequel.
- * Any sender does that at once if a transaction blocks the topic. For one thread.
+ * Any sender does that at once if a transaction blocks the topic. Nothing can refill a closed topic, so the sequel starts at the
+ * sender's trim point, and has all that a consumer may still need. For one thread.
  */
 final class TopicWriter {
     /** A coordinator forgets a transactional ID that has not been used for a week. */
@@ -51,6 +52,9 @@ final class TopicWriter {
     private final String stream;
     private final AtomicLong unsaidGoneId = new AtomicLong();
     private Optional<Epoch> latestSeen = Optional.empty();
+
+    /** The latest under which the sender has found the stream's tail in its own history. It sends no block before that. */
+    private Optional<Epoch> checkedIn = Optional.empty();
 
     TopicWriter(Brokers brokers, String stream, Standby standby) {
         this.brokers = brokers;
@@ -96,8 +100,13 @@ final class TopicWriter {
             latestSeen = tail.epoch();
             requireNotSuperseded(session.epoch());
             // The sender goes on from a founding, whatever the topic holds before that.
+            boolean repeats =
+                    last.isEmpty() && session.trimmed().id() < tail.position().id();
+            Position start = repeats ? session.trimmed() : tail.position();
+            // A sender with another history would pass unnoticed at its own trim point, so it is first shown the tail.
+            boolean onlyChecks = repeats && !checkedIn.equals(Optional.of(session.epoch()));
             long afterId = Math.max(
-                    tail.position().id(),
+                    start.id(),
                     Generations.isFounding(session.trimmed())
                             ? session.trimmed().id()
                             : 0);
@@ -115,19 +124,24 @@ final class TopicWriter {
                     fence,
                     session,
                     session.bookmark(new Bookmarks.Mark(marked, afterId, end.offset()), tail.afterGap()));
-            session.onFenced(partition, producer, tail.position(), end);
+            Position shown = onlyChecks ? tail.position() : start;
+            session.onFenced(partition, producer, shown, end);
             // Earlier releases stayed in their topic, so the life may have begun there.
             boolean mayStay = life == Math.max(Epoch.FIRST_LIFE, name.life())
                     || last.flatMap(Probe.Tail::epoch)
                             .filter(epoch -> epoch.life() == life)
                             .isPresent();
-            appendAll(session, appender, tail.position(), producer.markedNs() + RENEW_NS, block -> {
+            Optional<Epoch> epoch = Optional.of(session.epoch());
+            appendAll(session, appender, shown, producer.markedNs() + RENEW_NS, block -> {
+                checkedIn = epoch;
                 if (!mayStay) {
                     close(
                             session,
                             appender,
                             name.sequel(block.after().id() + 1, life),
                             "its sender was restored or forced");
+                } else if (onlyChecks) {
+                    throw new ProducerFencedException(name + " starts again after ID " + start.id());
                 }
             });
         }
@@ -188,7 +202,7 @@ final class TopicWriter {
 
     /**
      * A broker syncs where its log starts but not the log, so a power cut can empty a topic that has been trimmed. It then starts
-     * again as if it had been trimmed as far as the sender, as a repair's new topic does. A sequel starts where its forerunners end.
+     * again as if it had been trimmed as far as the sender, as a repair's new topic does. A sequel's is that of its forerunners.
      */
     private Probe.Tail tailOfEmpty(Probe own, TopicPartition partition, Position trimmed) {
         List<TopicPartition> forerunners = forerunnersOf(own, partition);

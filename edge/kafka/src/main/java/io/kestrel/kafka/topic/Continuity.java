@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class Continuity {
     private @Nullable Position last;
     private @Nullable Position runStart;
+    private boolean startsASequel;
+
+    /** Where the earlier topics end, while a sequel repeats their messages. */
+    private @Nullable Position repeatedThrough;
 
     /** {@code last} is null if what came before has been deleted. */
     public Continuity(@Nullable Position last) {
@@ -23,6 +27,13 @@ public final class Continuity {
     public static Continuity from(TopicPartition partition, long startOffset) {
         return new Continuity(
                 startOffset == 0 && TopicName.of(partition.topic()).firstId() == 1 ? Position.START : null);
+    }
+
+    /** The next record is the first of a sequel, which may start with messages that the topics before it have too. */
+    void onSequel() {
+        last = repeatedThrough == null ? last : repeatedThrough;
+        repeatedThrough = null;
+        startsASequel = true;
     }
 
     /** The highest message so far. */
@@ -43,6 +54,11 @@ public final class Continuity {
                     ? Optional.empty()
                     : fault(record, "has a record that Kestrel did not write");
         }
+        if (startsASequel && last != null && entry.after().id() < last.id()) {
+            repeatedThrough = last;
+            last = entry.after();
+        }
+        startsASequel = false;
         Position before = last == null ? entry.after() : last;
         long afterId = entry.after().id();
         if (afterId < before.id()) {
@@ -51,6 +67,13 @@ public final class Continuity {
         last = entry.last();
         if (runStart == null || afterId > before.id()) {
             runStart = entry.after();
+        }
+        Position earlierEnd = repeatedThrough;
+        if (earlierEnd != null && entry.last().id() >= earlierEnd.id()) {
+            repeatedThrough = null;
+            if (!entry.last().equals(earlierEnd)) {
+                return fault(record, "has other content than the topic before it for ID " + earlierEnd.id());
+            }
         }
         if (afterId == before.id()) {
             return entry.after().equals(before)

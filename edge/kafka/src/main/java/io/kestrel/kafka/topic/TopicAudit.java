@@ -58,6 +58,8 @@ public record TopicAudit(Optional<String> fault, Optional<Position> runStart) {
             long endOffset = requireNonNull(consumer.endOffsets(topic, timeout).get(partition));
             if (chain.runStart().isEmpty() || position > 0) {
                 chain = Continuity.from(partition, position);
+            } else {
+                chain.onSequel();
             }
             for (long movedNs = System.nanoTime(); position < endOffset; ) {
                 try {

@@ -9,8 +9,8 @@ import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * The topics that hold a stream end to end, oldest first. There are several after a move to a sequel, until something
- * has been deleted from the newest.
+ * The topics that hold a stream, oldest first. There are several after a move to a sequel, until something has been deleted
+ * from the newest. A sequel starts with whatever its sender had yet to trim, so it may overlap those before it.
  */
 public record TopicSeries(Probe probe, List<TopicPartition> topics) {
     /** {@code listed} is a topic and those of which it is a {@linkplain TopicName#isSequel sequel}. */
@@ -63,6 +63,7 @@ public record TopicSeries(Probe probe, List<TopicPartition> topics) {
                     .last(probe::stableOffset)
                     .map(tail -> new Continuity(tail.position()))
                     .orElseGet(() -> Continuity.from(oldest(), probe.startOffset(oldest())));
+            chain.onSequel();
             probe.scanOwn(topics.get(next), 0, probe.stableOffset(topics.get(next)), true, first -> {
                 chain.add(first.record()).ifPresent(faults::add);
                 return false;
@@ -91,10 +92,19 @@ public record TopicSeries(Probe probe, List<TopicPartition> topics) {
 
     private Optional<Probe.Tail> last(ToLongFunction<TopicPartition> endOffset) {
         Optional<Probe.Tail> last = Optional.empty();
-        for (int i = topics.size() - 1; i >= 0 && last.isEmpty(); i--) {
-            last = probe.last(topics.get(i), endOffset.applyAsLong(topics.get(i)));
+        for (int i = topics.size() - 1; i >= 0; i--) {
+            Optional<Probe.Tail> own = probe.last(topics.get(i), endOffset.applyAsLong(topics.get(i)));
+            last = idOf(own) > idOf(last) ? own : last;
+            // Otherwise the sequel is still repeating its forerunners.
+            if (idOf(last) >= TopicName.of(topics.get(i).topic()).firstId() - 1) {
+                break;
+            }
         }
         return last;
+    }
+
+    private static long idOf(Optional<Probe.Tail> tail) {
+        return tail.map(last -> last.position().id()).orElse(-1L);
     }
 
     /** A forerunner may be blocked for good. */

@@ -12,6 +12,7 @@ import io.kestrel.kafka.Relay;
 import io.kestrel.kafka.StockConsumer;
 import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.kafka.topic.TopicAudit;
+import io.kestrel.protocol.BusCall;
 import io.kestrel.stream.Bookmarks;
 import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
@@ -111,7 +112,7 @@ class KafkaLostTailTest extends LoneBrokerScenario {
         assertThat(closing.headers().lastHeader("kestrel-moved").value())
                 .asString()
                 .isEqualTo(bus.topicOf(STREAM, TIMEOUT));
-        assertThat(idBeforeFirstRecordOf("risk")).isEqualTo(100);
+        assertThat(idBeforeFirstRecordOf("risk")).isZero();
         assertTopicIsHistoryThrough(30_000);
     }
 
@@ -132,25 +133,76 @@ class KafkaLostTailTest extends LoneBrokerScenario {
     }
 
     @Test
-    void aClosedTopicThatLosesMessagesIsAnAlarm() throws IOException {
+    void whatAClosedTopicLosesIsInTheNextIfAConsumerMayNeedIt() throws IOException {
+        Leader leader = loseIds61To100OfAClosedTopic(50);
+
+        await(() -> StockConsumer.readAll(kafka.bootstrap(), topic).equals(HISTORY.at(300)), () -> "a closing record");
+        assertThat(leader.alarms()).isEmpty();
+        assertThat(bus.audit(STREAM, TIMEOUT).fault()).isEmpty();
+        try (StreamReader reader = bus.read(STREAM, Chain.after(HISTORY.at(10)))) {
+            readThrough(reader, 10, 300);
+        }
+    }
+
+    @Test
+    void whatItLosesFromBeforeTheTrimPointIsAnAlarm() throws IOException {
+        Leader leader = loseIds61To100OfAClosedTopic(80);
+
+        await(() -> !leader.alarms().isEmpty(), () -> "an alarm");
+        String fault =
+                "the topic before " + bus.topicOf(STREAM, TIMEOUT) + " has lost its tail, and lacks IDs 61 to 80";
+        assertThat(leader.alarms()).containsExactly(fault);
+        assertThat(bus.audit(STREAM, TIMEOUT).fault()).contains(fault);
+    }
+
+    @Test
+    void aSequelThatIsStillRepeatingDoesNotHideHowFarTheStreamHasCome() {
+        publishAndStop(1, 100);
+        try (Leader restored = node(2, 1).fence()) {
+            await(() -> restored.publishedId == 100, () -> "the tail");
+            restored.stopAfterTheNextFailureAt(40);
+            restored.produceThrough(101);
+            await(() -> restored.publishedId == 40, () -> "a part of the copy");
+        }
+
+        assertThat(bus.call(new BusCall.Describe(STREAM), TIMEOUT).tail()).isEqualTo(HISTORY.at(100));
+        publish(node(2, 2).fence(), 200);
+        assertTopicIsHistoryThrough(200);
+        assertThat(bus.audit(STREAM, TIMEOUT).fault()).isEmpty();
+    }
+
+    @Test
+    void aSenderIsShownTheClosedTopicsTailBeforeItRepeatsAnything() {
+        publishAndStop(1, 100);
+        try (Leader restored = node(2, 1).fence()) {
+            await(() -> restored.publishedId == 100, () -> "the tail");
+            restored.stopAfterTheNextFailureAt(0);
+            restored.produceThrough(101);
+            await(() -> restored.fencedAt.contains(0L), () -> "the empty sequel");
+        }
+
+        Leader next = node(2, 2).fence();
+        publish(next, 200);
+
+        assertThat(next.fencedAt).startsWith(100L).endsWith(0L);
+    }
+
+    /** Returns the restored sender's second leader, which has published through ID 300. */
+    private Leader loseIds61To100OfAClosedTopic(long trimmedId) throws IOException {
         register("risk");
         publishAndStop(1, 60);
         copy(topic + "-0");
         publishAndStop(2, 100);
-        try (Leader restored = node(2, 1).fence()) {
-            publish(restored, 200);
+        try (Leader restored = node(2, 1)) {
+            restored.trimmedId = trimmedId;
+            publish(restored.fence(), 200);
         }
 
         restartWithCopiesOf(topic + "-0");
-        Leader leader = node(2, 2).fence();
-        publish(leader, 300);
-
-        await(() -> !leader.alarms().isEmpty(), () -> "an alarm");
-        String fault =
-                "the topic before " + bus.topicOf(STREAM, TIMEOUT) + " has lost its tail, and lacks IDs 61 to 100";
-        assertThat(leader.alarms()).containsExactly(fault);
-        assertThat(bus.audit(STREAM, TIMEOUT).fault()).contains(fault);
-        KnownBug.expectFailure("wires-4", "[previous ID]", () -> assertTopicIsHistoryThrough(300));
+        Leader leader = node(2, 2);
+        leader.trimmedId = trimmedId;
+        publish(leader.fence(), 300);
+        return leader;
     }
 
     @Test

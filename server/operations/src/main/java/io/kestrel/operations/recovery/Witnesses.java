@@ -91,7 +91,8 @@ final class Witnesses {
             return;
         }
         for (NodeState member : membersToRehearse(status, other)) {
-            List<KeyBans> found = Survivor.rehearse(cluster, member.name(), List.of()).bans();
+            List<KeyBans> found =
+                    Survivor.rehearse(cluster, member.name(), List.of()).bans();
             if (found.isEmpty()) {
                 throw new KestrelException(member.name() + " runs an earlier release, which cannot say without a leader"
                         + " which keys are revoked. Restart it on this one");
@@ -99,8 +100,8 @@ final class Witnesses {
             bans.addAll(found);
         }
         // Its members may have lost entries too.
-        var published = new LostChanges(
-                new Remains(cluster, false), Streams.changes(Streams.source(other)), 0, Long.MAX_VALUE);
+        var published =
+                new LostChanges(new Remains(cluster, false), Streams.changes(Streams.source(other)), 0, Long.MAX_VALUE);
         bans.add(new KeyBans(List.copyOf(published.revoked()), List.copyOf(published.claims())));
     }
 
@@ -170,12 +171,13 @@ final class Witnesses {
                 .ifPresentOrElse(
                         leader ->
                                 others.put(other, withoutGuests(other, Positions.of(requireNonNull(leader.replica())))),
-                        () -> membersToRehearse(status, other).forEach(member -> others.put(
-                                member.name(),
-                                withoutGuests(
-                                        other,
-                                        Survivor.rehearse(cluster, member.name(), List.of())
-                                                .positions()))));
+                        () -> membersToRehearse(status, other)
+                                .forEach(member -> others.put(
+                                        member.name(),
+                                        withoutGuests(
+                                                other,
+                                                Survivor.rehearse(cluster, member.name(), List.of())
+                                                        .positions()))));
     }
 
     private List<NodeState> membersToRehearse(ClusterStatus status, String other) {
