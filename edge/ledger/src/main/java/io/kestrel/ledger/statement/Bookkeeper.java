@@ -234,20 +234,14 @@ public final class Bookkeeper {
             if (gap.cause() == Gap.Cause.DAMAGED || (!gap.cause().isRestore() && afterId >= rows.lastId(stream))) {
                 return new Piece.End(afterId, "");
             }
-            requireNotOutlined(stream, afterId, gap);
-            absences.add(new Absence(stream, gap.from().id(), gap.to().id()));
+            if (scribe != null && scribe.outlines.stream().anyMatch(outline -> outline.hasOutlived(stream, afterId, piece, absences))) {
+                lastSoundVolume = 0;
+                throw new KestrelException("the database has lost " + gap.range() + " of " + stream);
+            }
+            if (!Absence.cover(absences, stream, afterId, gap.to().id())) {
+                absences.add(new Absence(stream, afterId, gap.to().id()));
+            }
         }
         return piece;
-    }
-
-    /** An outline that has outlived its rows knows of openings and closings that a replay will never meet. */
-    private void requireNotOutlined(String stream, long afterId, Gap gap) {
-        List<Outline> outlines = scribe == null ? List.of() : scribe.outlines;
-        if (outlines.stream()
-                .anyMatch(outline ->
-                        outline.hasReadAnyOf(stream, afterId, gap.to().id(), absences))) {
-            lastSoundVolume = 0;
-            throw new KestrelException("the database has lost " + gap.range() + " of " + stream);
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.ledger.statement;
 
+import java.util.Optional;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
@@ -26,7 +27,7 @@ final class MakerFills {
     private final Messages ownTrades;
     private final Trade ownTrade = new Trade();
 
-    private static final class Source {
+    private final class Source {
         final Outline takers;
         final Messages trades;
         final Trade head = new Trade();
@@ -37,11 +38,22 @@ final class MakerFills {
         /** See {@link Place.Taken}. */
         long takenId;
 
-        /** The taker's own replay answers for its gaps. */
-        Source(RecordSource record, Outline takers, long afterId) {
+        /** Those before the head. */
+        final List<MissingTrades> gaps = new ArrayList<>();
+
+        Source(Outline takers, long afterId) {
             this.takers = takers;
-            trades = new Messages(record, Streams.trades(takers.group), afterId);
+            trades = new Messages(
+                    record,
+                    Streams.trades(takers.group),
+                    afterId,
+                    gap -> takers.tradesIn(gap, matchingGroup, record).ifPresent(found -> gaps.add(found.after(resultId))));
             takenId = afterId;
+        }
+
+        /** A promotion publishes some trades again after a jump, and only its cutoff hides the first ones. */
+        boolean repeats(Trade trade) {
+            return !gaps.isEmpty() && gaps.stream().anyMatch(gap -> trade.resultId <= gap.afterResultId());
         }
     }
 
@@ -52,7 +64,7 @@ final class MakerFills {
         ownTrades = new Messages(record, Streams.trades(makers.group), from.tradeId());
         for (Outline takers : groups) {
             if (takers.group != makers.group) {
-                all.add(new Source(record, takers, from.takenThrough(matchingGroup, takers.group)));
+                all.add(new Source(takers, from.takenThrough(matchingGroup, takers.group)));
             }
         }
         all.forEach(this::keepIfMore);
@@ -89,6 +101,9 @@ final class MakerFills {
         var trade = new Trade();
         for (Source source : all) {
             long lastId = source.trades.id() - (sources.contains(source) ? 1 : 0);
+            for (MissingTrades gap : source.gaps) {
+                lastId = gap.lastResultId() > settledId ? Math.min(lastId, gap.missing().gap().from().id()) : lastId;
+            }
             var behind = new Messages(record, Streams.trades(source.takers.group), source.takenId);
             while (behind.next(lastId)
                     && (trade.read(behind.message).matchingGroup != matchingGroup || trade.resultId <= settledId)) {
@@ -98,6 +113,18 @@ final class MakerFills {
         return all.stream()
                 .map(source -> new Place.Taken(matchingGroup, source.takers.group, source.takenId))
                 .toList();
+    }
+
+    /** A gap that may hold a fill up to this result, which the period's opening does not include. */
+    Optional<MissingTrades> missingThrough(long resultId, Period period) {
+        for (Source source : all) {
+            for (MissingTrades gap : source.gaps) {
+                if (gap.afterResultId() < resultId && !gap.areIncludedIn(period, matchingGroup)) {
+                    return Optional.of(gap);
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** The next one, which is valid until {@link #remove}. */
@@ -134,7 +161,7 @@ final class MakerFills {
         while (source.trades.next(source.takers.lastTradeId)) {
             Trade trade = source.head.read(source.trades.message);
             source.resultId = trade.matchingGroup == matchingGroup ? trade.resultId : source.resultId;
-            if (trade.matchingGroup == matchingGroup && (makers.knows(trade.buyer) || makers.knows(trade.seller))) {
+            if (trade.matchingGroup == matchingGroup && !source.repeats(trade) && (makers.knows(trade.buyer) || makers.knows(trade.seller))) {
                 int place = 0;
                 while (place < sources.size() && sources.get(place).head.resultId < trade.resultId) {
                     place++;

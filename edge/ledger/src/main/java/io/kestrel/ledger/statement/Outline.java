@@ -1,5 +1,7 @@
 package io.kestrel.ledger.statement;
 
+import io.kestrel.ledger.record.Piece;
+import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Codec;
@@ -45,6 +47,9 @@ final class Outline {
     private long namedTradeId;
 
     private Map<Long, Long> settled = new HashMap<>();
+
+    /** By matching group and gap, since each takes a reading of all the changes. It is not stored, and only replays use it. */
+    private final Map<List<Object>, MissingTrades> missingTrades = new HashMap<>();
 
     private record Stored(
             long lastChangeId,
@@ -106,10 +111,20 @@ final class Outline {
         return lowestTradeId;
     }
 
-    /** Whether it has read a change after one ID through another, if it has passed over these gaps. */
-    boolean hasReadAnyOf(String stream, long afterId, long lastId, Collection<Absence> passedOver) {
-        return stream.equals(Streams.changes(group))
-                && !Absence.cover(passedOver, stream, afterId, Math.min(lastId, lastChangeId));
+    /**
+     * Whether a daybook with this outline and these absences has read rows which the record lacks where it gives this piece. Its replay
+     * would take one opening or closing for another, or count rows that an earlier release's restore has left out.
+     */
+    boolean hasOutlived(String stream, long afterId, Piece piece, Collection<Absence> absences) {
+        long lastId = lastChangeId;
+        if (piece instanceof Piece.Missing missing) {
+            Gap gap = missing.gap();
+            if (gap.cause().isRestore() && !Absence.cover(absences, stream, gap.from().id(), afterId)) {
+                return true;
+            }
+            lastId = Math.min(lastId, gap.to().id());
+        }
+        return !(piece instanceof Piece.Held) && stream.equals(Streams.changes(group)) && !Absence.cover(absences, stream, afterId, lastId);
     }
 
     /** Whether it, or a replay that went by it, may have read any of a range. */
@@ -128,6 +143,17 @@ final class Outline {
                                         settled.getOrDefault((long) matchingGroup, 0L),
                                         last.includedThrough(matchingGroup))
                         || Generations.of(resultId) < last.generation);
+    }
+
+    /** Empty if a gap in the group's trades has none that count. */
+    Optional<MissingTrades> tradesIn(Piece.Missing missing, int matchingGroup, RecordSource record) {
+        Gap gap = missing.gap();
+        boolean beforeItsStart = !periods.isEmpty() && !periods.get(0).lacksPast && gap.to().id() <= periods.get(0).start.afterTradeId();
+        if (gap.isJump() && (beforeItsStart || (gap.cause().isRestore() && missing.unanswered().isEmpty()))) {
+            return Optional.empty();
+        }
+        return Optional.of(missingTrades.computeIfAbsent(
+                List.of(matchingGroup, missing), unused -> MissingTrades.find(record, this, matchingGroup, missing)));
     }
 
     boolean knows(int account) {

@@ -188,7 +188,10 @@ final class Replay {
         if (accounts == null || opening != null || nextPeriod() != null) {
             notYet("the opening balances of oms-" + outline.group);
         } else {
-            makerFills.forEach(fills -> settleWhile(fills, fill -> true));
+            for (MakerFills fills : makerFills) {
+                settleWhile(fills, fill -> true);
+                requireFillsThrough(fills, Long.MAX_VALUE);
+            }
         }
         return false;
     }
@@ -367,7 +370,11 @@ final class Replay {
         settleUnmarkedFills(change.timeMs(), 0, () -> accounts == null || accounts.canPay(change));
         Period starting = change.event() instanceof Change.OpeningStarted ? nextPeriod() : null;
         if (starting != null) {
-            makerFills.forEach(fills -> settleWhile(fills, starting::follows));
+            for (MakerFills fills : makerFills) {
+                settleWhile(fills, starting::follows);
+                requireFillsThrough(fills, starting.kind == Movement.Kind.RESTORE
+                        ? Generations.start(starting.generation) : starting.includedThrough(fills.matchingGroup));
+            }
             visitor.beforeOpening(starting);
         }
         visitor.onTime(change.timeMs());
@@ -377,7 +384,8 @@ final class Replay {
             endOpening(opening);
         } else if (opening != null) {
             opening.apply(change);
-        } else if (accounts != null) {
+        } else if (accounts != null && !(change.event() instanceof Change.OpeningBalance)) {
+            // The balances of an opening whose start is lost would be added without entries, and falsify all later days.
             accounts.apply(change);
         }
         marked |= change.marks().contains(new Change.MarksBegin());
@@ -430,9 +438,22 @@ final class Replay {
         for (MakerFills fills : makerFills) {
             if (fills.matchingGroup == matchingGroup) {
                 settleWhile(fills, fill -> fill.resultId <= lastResultId);
+                requireFillsThrough(fills, lastResultId);
             }
         }
         visitor.onResult(matchingGroup, lastResultId);
+    }
+
+    /** The takers' own day may end before their gap, or begin after an opening that makes up for it. */
+    private void requireFillsThrough(MakerFills fills, long resultId) {
+        PeriodAccounts latest = latestAccounts();
+        if (latest != null && resultId > latest.period.includedThrough(fills.matchingGroup)) {
+            fills.missingThrough(resultId, latest.period).ifPresent(gap -> {
+                visitor.onDoubt();
+                metHole = true;
+                noteLack(gap.stream(), gap.missing());
+            });
+        }
     }
 
     private void settleWhile(MakerFills fills, Predicate<Trade> due) {
@@ -484,6 +505,7 @@ final class Replay {
     private void settleNext(MakerFills fills) {
         Trade fill = requireNonNull(fills.peek());
         boolean held = accounts != null && accounts.period.holdsASideOf(fill);
+        requireFillsThrough(fills, fill.resultId);
         if (held) {
             visitor.onResult(fill.matchingGroup, fill.resultId - 1);
             settle(fill);
@@ -534,6 +556,14 @@ final class Replay {
         boolean passedOver = gap.isJump() && (restore || beforeOpening || periodsBegun == 0);
         metHole |= !passedOver;
         metUnproved |= gap.cause() == Gap.Cause.UNPROVED && !beforeOpening;
+        if (!passedOver || (restore && !missing.unanswered().isEmpty())) {
+            noteLack(stream, missing);
+        }
+    }
+
+    private void noteLack(String stream, Piece.Missing missing) {
+        Gap gap = missing.gap();
+        boolean restore = gap.cause().isRestore();
         if (lack != null && lack.fillable) {
             return;
         }
@@ -543,13 +573,13 @@ final class Replay {
                             + " before a restore, which a ledger that does not answer may have: "
                             + missing.unanswered(),
                     true);
-        } else if (!passedOver && gap.isJump()) {
+        } else if (gap.isJump()) {
             lack = new Lack(
                     "the balances depend on what followed ID " + gap.from().id() + " of " + stream
                             + " before a restore, and no ledger that could be read says which of that counts."
                             + " Start every ledger. If that does not help, restore the record from a backup that was taken after that restore",
                     true);
-        } else if (!passedOver) {
+        } else {
             lack = new Lack(
                     "the balances depend on " + gap.range() + " of " + stream
                             + (restore ? ", which a restore has left out" : ", which no ledger that could be read has"),

@@ -57,17 +57,12 @@ record Shortcut(Daybook daybook, int group, Catalogue catalogue) {
         }
     }
 
-    /**
-     * The record, for a replay that goes by this daybook's outline. If it lacks changes that the outline has read, the replay would take
-     * one opening for another.
-     */
+    /** The record, for a replay that goes by this daybook. It fails where the daybook has {@linkplain Outline#hasOutlived outlived} it. */
     RecordSource guard(RecordSource record) {
         Outline outline = outline();
         return (stream, afterId) -> {
             Piece piece = record.read(stream, afterId);
-            long lastId =
-                    piece instanceof Piece.Missing missing ? missing.gap().to().id() : Long.MAX_VALUE;
-            if (!(piece instanceof Piece.Held) && outline.hasReadAnyOf(stream, afterId, lastId, catalogue.absences())) {
+            if (outline.hasOutlived(stream, afterId, piece, catalogue.absences())) {
                 throw new Failure(daybook, "it has outlived some of its rows");
             }
             return piece;
