@@ -2,6 +2,7 @@ package io.kestrel.api;
 
 import static io.kestrel.api.ApiRoute.Access.ANYONE;
 
+import java.util.NavigableMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -150,6 +151,9 @@ final class MarketCalls {
         List<Holder> line = holders(catalogue(), current().generations(), instrument);
         for (int holder = line.size() - 1; holder >= 0 && list.size() < limit; holder--) {
             List<Trade> latest = current().latest(line.get(holder).listing);
+            if (!latest.isEmpty()) {
+                requireCertain(line.get(holder), "Ask for at most the " + list.size() + " trades since then");
+            }
             for (int at = latest.size() - 1; at >= 0 && list.size() < limit; at--) {
                 put(line.get(holder).instrument, latest.get(at), list.insertObject(0));
             }
@@ -173,8 +177,7 @@ final class MarketCalls {
         ArrayNode list = out.putArray("candles");
         var bars = new TreeMap<Long, Bar>();
         for (Holder holder : holders(catalogue(), current().generations(), instrument)) {
-            current()
-                    .candles(holder.listing, lengthMs, fromMs, fromMs + limit * lengthMs)
+            candlesOf(holder, lengthMs, fromMs, fromMs + limit * lengthMs)
                     .forEach((startMs, candle) -> bars.merge(startMs, Bar.of(holder.instrument, candle), Bar::then));
         }
         bars.forEach((startMs, bar) -> bar.putInto(list.addObject().put("time", startMs)));
@@ -203,17 +206,16 @@ final class MarketCalls {
         long nowMs = follower.nowMs();
         long fromMs = nowMs - nowMs % MarketHistory.MINUTE_MS - MarketHistory.DAY_MS;
         long hourMs = fromMs - fromMs % MarketHistory.HOUR_MS + MarketHistory.HOUR_MS;
-        MarketHistory known = current();
         Catalogue catalogue = catalogue();
-        List<Integer> generations = known.generations();
+        List<Integer> generations = current().generations();
         ObjectNode out = JsonNodeFactory.instance.objectNode().put("time", nowMs);
         ArrayNode list = out.putArray("tickers");
         instruments.forEach(instrument -> {
             ObjectNode ticker = about(instrument).put("count", 0);
             holders(catalogue, generations, instrument).stream()
                     .flatMap(holder -> Stream.of(
-                            known.candles(holder.listing, MarketHistory.MINUTE_MS, fromMs, hourMs),
-                            known.candles(holder.listing, MarketHistory.HOUR_MS, hourMs, nowMs + 1))
+                            candlesOf(holder, MarketHistory.MINUTE_MS, fromMs, hourMs),
+                            candlesOf(holder, MarketHistory.HOUR_MS, hourMs, nowMs + 1))
                             .flatMap(candles -> candles.values().stream())
                             .reduce(Candle::and)
                             .map(day -> Bar.of(holder.instrument, day))
@@ -223,6 +225,21 @@ final class MarketCalls {
             list.add(ticker);
         });
         return out;
+    }
+
+    private Map<Long, Candle> candlesOf(Holder holder, long lengthMs, long fromMs, long beforeMs) {
+        NavigableMap<Long, Candle> candles = current().candles(holder.listing, lengthMs, fromMs, beforeMs);
+        if (!candles.isEmpty()) {
+            requireCertain(holder, "Ask for a span that begins after it");
+        }
+        return candles;
+    }
+
+    private void requireCertain(Holder holder, String wayOut) {
+        if (history.isInDoubt(holder.listing)) {
+            throw new Refusal(409, "a restore may have undone some of these trades of " + holder.instrument.symbol()
+                    + ", and nothing records which, since a release before 0.6.0 made it or the ledgers lack its cutoff. " + wayOut);
+        }
     }
 
     /** Oldest first. */

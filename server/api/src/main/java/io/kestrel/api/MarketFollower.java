@@ -1,5 +1,10 @@
 package io.kestrel.api;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.Cutoff;
+import io.kestrel.ledger.record.CountedRecord;
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
@@ -16,7 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Feeds the {@link MarketHistory} from the record, which unlike the bus has every trade and needs no consumer's cursor. */
@@ -24,7 +29,7 @@ final class MarketFollower {
     private static final int MOST_TRADES_AT_ONCE = 100_000;
     private static final long STALE_NS = 10_000_000_000L;
 
-    /** No group has this number, so its cursor keeps the {@link Undone#mark} that the history was filled under. */
+    /** No group has this number, so its cursor keeps the {@link StandingTrades#mark} that the history was filled under. */
     private static final int MARK = 0;
 
     private final MarketHistory history;
@@ -69,37 +74,17 @@ final class MarketFollower {
                 return false;
             }
             Undone undone = restores.get();
-            if (!history.cursor(MARK).equals(undone.mark())) {
+            ProvedRecord source = record.get();
+            var standing = new StandingTrades(source.endingAsAwaited(Cutoff.STREAM), undone);
+            if (!history.cursor(MARK).equals(standing.mark())) {
                 levelNs = startNs - STALE_NS;
                 history.clear();
-                history.add(MARK, List.of(), undone.mark());
+                history.add(MARK, List.of(), standing.mark());
             }
-            ProvedRecord source = record.get();
             boolean more = false;
             for (int group = 1; group <= omsGroups; group++) {
-                int each = group;
-                more |= follow(
-                        source,
-                        Streams.trades(group),
-                        group,
-                        message -> tradeIn(message).filter(trade -> !undone.includes(each, trade)),
-                        (trades, last) -> {
-                            history.add(each, trades, last);
-                            if (!trades.isEmpty()) {
-                                latestTradeMs = trades.get(trades.size() - 1).timeMs;
-                            }
-                        });
-                more |= follow(
-                        source,
-                        Streams.changes(group),
-                        -group,
-                        message -> bustIn(message)
-                                .filter(bust -> !undone.includes(bust))
-                                .map(Bust::trade),
-                        (busts, last) -> {
-                            busts.forEach(trade -> bust(source, omsGroups, undone, trade));
-                            history.add(-each, List.of(), last);
-                        });
+                more |= followTrades(source, standing, group);
+                more |= followBusts(source, standing, group, omsGroups);
             }
             cause = source.lack().isEmpty() ? "reading the ledgers' trades" : source.lack();
             levelNs = more || !source.lack().isEmpty() ? levelNs : startNs;
@@ -110,7 +95,46 @@ final class MarketFollower {
         }
     }
 
-    private void bust(RecordSource record, int omsGroups, Undone undone, Trade trade) {
+    private boolean followTrades(ProvedRecord source, StandingTrades standing, int group) {
+        String stream = Streams.trades(group);
+        Set<Long> doubted = new HashSet<>();
+        return follow(
+                standing.rows,
+                stream,
+                source.await(stream),
+                group,
+                (id, message) -> {
+                    Optional<Trade> trade = tradeIn(message).filter(one -> standing.mayStand(group, one));
+                    trade.filter(one -> standing.isInDoubt(group, id, one))
+                            .ifPresent(one -> doubted.add(MarketHistory.listingOf(one)));
+                    return trade;
+                },
+                (trades, last) -> {
+                    doubted.forEach(history::doubt);
+                    history.add(group, trades, last);
+                    if (!trades.isEmpty()) {
+                        latestTradeMs = trades.get(trades.size() - 1).timeMs;
+                    }
+                });
+    }
+
+    private boolean followBusts(ProvedRecord source, StandingTrades standing, int group, int omsGroups) {
+        String stream = Streams.changes(group);
+        return follow(
+                standing.rows,
+                stream,
+                source.await(stream),
+                -group,
+                (id, message) -> bustIn(message)
+                        .filter(bust -> !standing.undone.includes(bust))
+                        .map(Bust::trade),
+                (busts, last) -> {
+                    busts.forEach(trade -> bust(standing, omsGroups, trade));
+                    history.add(-group, List.of(), last);
+                });
+    }
+
+    private void bust(StandingTrades standing, int omsGroups, Trade trade) {
         List<KestrelException> doubts = new ArrayList<>();
         Runnable onShortfall = () -> {
             if (!doubts.isEmpty()) {
@@ -121,9 +145,9 @@ final class MarketFollower {
             for (int group = 1; group <= omsGroups; group++) {
                 int each = group;
                 long addedId = history.cursor(group).id();
-                new TradeSearch(through(record, addedId, doubts::add), group, trade.matchingGroup)
+                new TradeSearch(through(standing.rows, addedId, doubts::add), group, trade.matchingGroup)
                         .forEach(candle.firstId(), candle.lastId(), addedId, other -> {
-                            if (!undone.includes(each, other)) {
+                            if (standing.mayStand(each, other)) {
                                 visitor.accept(other);
                             }
                         });
@@ -161,16 +185,16 @@ final class MarketFollower {
     }
 
     private boolean follow(
-            ProvedRecord record,
+            CountedRecord record,
             String stream,
+            long postedId,
             int cursor,
-            Function<Reader, Optional<Trade>> decoder,
+            BiFunction<Long, Reader, Optional<Trade>> decoder,
             BiConsumer<List<Trade>, Position> then) {
         Position first = history.cursor(cursor);
         Position last = first;
         List<Trade> trades = new ArrayList<>();
-        long postedId = record.await(stream);
-        if (postedId < first.id()) {
+        if (!record.hides(stream, postedId, first.id())) {
             throw new KestrelException("the ledgers have yet to reach ID " + first.id() + " of " + stream);
         }
         while (last.id() < postedId && trades.size() < MOST_TRADES_AT_ONCE) {
@@ -180,8 +204,9 @@ final class MarketFollower {
                 return true;
             } else if (piece instanceof Piece.Held held) {
                 var message = new Reader();
+                long id = held.block().after().id();
                 for (Reader all = new Reader().wrap(held.block().messages()); all.nextMessage(message); ) {
-                    decoder.apply(message).ifPresent(trades::add);
+                    decoder.apply(++id, message).ifPresent(trades::add);
                 }
                 last = held.block().last();
             } else if (piece instanceof Piece.Missing missing && isGone(missing)) {
@@ -198,6 +223,10 @@ final class MarketFollower {
 
     /** What lies within a jump to a new generation was given up, unless another ledger still has it. */
     private static boolean isOfAnotherHistory(RecordSource record, String stream, Position last, Piece next) {
+        if (Generations.isStart(last.id())) {
+            // No row is before it, and a cutoff gives it no checksum.
+            return false;
+        }
         if (next instanceof Piece.Missing missing
                 && missing.gap().isJump()
                 && !missing.gap().from().equals(last)) {

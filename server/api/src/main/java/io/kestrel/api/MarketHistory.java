@@ -45,6 +45,7 @@ final class MarketHistory implements AutoCloseable {
     private static final List<String> TABLES = List.of(
             "cursors (oms_group INTEGER PRIMARY KEY, id, checksum)",
             "busts (trade_id TEXT PRIMARY KEY)",
+            "doubted (instrument INTEGER PRIMARY KEY)",
             "latest (instrument INTEGER PRIMARY KEY, trades)",
             "candles (instrument, length_ms, start_ms, first_id, open, high, low, last_id, close, lots, value, count,"
                     + " PRIMARY KEY (instrument, length_ms, start_ms)) WITHOUT ROWID");
@@ -106,7 +107,7 @@ final class MarketHistory implements AutoCloseable {
         return (generation - 1L) << Integer.SIZE | instrument;
     }
 
-    private static long listingOf(Trade trade) {
+    static long listingOf(Trade trade) {
         return listing(Generations.of(trade.resultId), trade.instrument);
     }
 
@@ -136,6 +137,19 @@ final class MarketHistory implements AutoCloseable {
             try (ResultSet row = bound("SELECT id, checksum FROM cursors WHERE oms_group = ?", omsGroup)
                     .executeQuery()) {
                 return row.next() ? new Position(row.getLong(1), row.getInt(2)) : Position.START;
+            }
+        });
+    }
+
+    /** Notes that a restore may have undone some of a listing's trades, before they are added. */
+    void doubt(long listing) {
+        inTransaction(() -> bound("REPLACE INTO doubted VALUES (?)", listing).executeUpdate());
+    }
+
+    boolean isInDoubt(long listing) {
+        return inTransaction(() -> {
+            try (ResultSet row = bound("SELECT 1 FROM doubted WHERE instrument = ?", listing).executeQuery()) {
+                return row.next();
             }
         });
     }

@@ -93,6 +93,12 @@ final class ProvedRecord implements RecordSource {
         return lastId;
     }
 
+    /** Awaits a stream, and gives a source that says how far that was without asking every ledger again. */
+    RecordSource endingAsAwaited(String awaited) {
+        var end = new Piece.End(await(awaited), "");
+        return (stream, afterId) -> stream.equals(awaited) && afterId == Long.MAX_VALUE ? end : read(stream, afterId);
+    }
+
     /** Fails where it would end before what has been awaited, as when that ledger has died since. */
     @Override
     public Piece read(String stream, long afterId) {

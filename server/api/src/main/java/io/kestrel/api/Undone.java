@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * What restores have undone of the record, which keeps those rows. Only order management knows.
+ * What order management knows of the rows that restores have undone. Under rules older than the sixth it noted nothing.
  *
  * @param lost by order-management group, in order
  */
@@ -18,6 +18,15 @@ record Undone(List<List<OmsReply.LostResults>> lost, Predicate<Bust> stands) {
     /** For a trade of this group's stream. */
     boolean includes(int omsGroup, Trade trade) {
         return omsGroup <= lost.size() && lost.get(omsGroup - 1).stream().anyMatch(results -> results.include(trade));
+    }
+
+    /** Whether a group has noted which of a matching group's results it lost in the restore that jumped to an ID. */
+    boolean reaches(int omsGroup, int matchingGroup, long restoreId) {
+        return omsGroup <= lost.size()
+                && lost.get(omsGroup - 1).stream()
+                        .anyMatch(results -> results.matchingGroup() == matchingGroup
+                                && results.afterId() < restoreId
+                                && restoreId <= results.throughId());
     }
 
     boolean includes(Bust bust) {

@@ -3,6 +3,11 @@ package io.kestrel.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Stream;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Cutoff;
+import io.kestrel.ledger.record.CutoffPlanner;
+import io.kestrel.ledger.record.Blocks;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
@@ -255,6 +260,74 @@ class MarketHistoryTest {
             assertThat(follower.trouble()).isEmpty();
             assertHasAll(history);
         }
+    }
+
+    @Test
+    void aTradeThatAPromotionSettledAgainCountsOnce() throws Exception {
+        trade(1);
+        List<Block> first = streams.get(0);
+        Position cut = first.get(first.size() - 1).after();
+        Block again = Block.of(Generations.founding(2), 1, first.get(first.size() - 1).messages());
+        Cutoff cutoff = CutoffPlanner.ofPromotion(
+                Map.of("changes-1", 0L, "trades-1", cut.id(), "trades-2", (long) streams.get(1).size()),
+                Map.of("trades-1", again.last().id()),
+                3);
+        RecordSource promoted = followedBy(Map.of("trades-1", again, "changes-1", opening(3, cutoff.ranges())));
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
+            step(follower, record(TRADES), 2);
+
+            step(follower, promoted, 2);
+            step(follower, promoted, 2);
+
+            assertThat(follower.trouble()).isEmpty();
+            assertHasAll(history);
+            assertThat(history.isInDoubt(5)).isFalse();
+        }
+    }
+
+    /** Order management notes its lost results only from 0.6.0 on. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tradesBeforeARestoreWithoutACutoffAreInDoubtUnlessItsLossWasNoted(boolean noted) throws Exception {
+        trade(1);
+        var lost = List.of(new OmsReply.LostResults(1, TRADES, Generations.start(2)));
+        Undone undone = noted ? new Undone(List.of(lost, lost), bust -> true) : Undone.NOTHING;
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history, () -> undone);
+            step(follower, record(TRADES), 2);
+            assertThat(history.isInDoubt(5)).isFalse();
+
+            step(follower, followedBy(Map.of("changes-1", opening(2, List.of()))), 2);
+
+            assertHasAll(history);
+            assertThat(history.isInDoubt(5)).isEqualTo(!noted);
+        }
+    }
+
+    private static Block opening(int generation, List<Cutoff.Range> cutoff) {
+        var out = new Writer();
+        Stream.concat(Stream.of(new Change.OpeningStarted(Change.Cause.RESTORE, cutoff.size())), cutoff.stream().map(Cutoff.Range::line))
+                .forEach(event -> Change.CODEC.write(new Change(1, 0, 0, event), out.beginMessage()).endMessage());
+        return Block.of(Generations.founding(generation), 1 + cutoff.size(), out.view());
+    }
+
+    /** Some streams jump to a block of a later generation. */
+    private RecordSource followedBy(Map<String, Block> later) {
+        return (stream, afterId) -> {
+            Piece first = record(TRADES).read(stream, afterId);
+            Block block = later.get(stream);
+            if (block == null || !(first instanceof Piece.End end)) {
+                return first;
+            }
+            if (afterId < block.after().id()) {
+                Position from = record(TRADES).positionAt(stream, end.lastId()).orElseThrow();
+                return new Piece.Missing(new Gap(from, block.after(), Gap.Cause.JUMP));
+            }
+            return afterId < block.last().id()
+                    ? new Piece.Held(Blocks.slice(block, afterId, Long.MAX_VALUE))
+                    : new Piece.End(block.last().id(), "");
+        };
     }
 
     private void bust(Trade trade) {

@@ -25,6 +25,12 @@ public record RecordedCutoff(int generation, long timeMs, Cutoff cutoff) {
         return Optional.of(new RecordedCutoff(generation, first.get(0).timeMs(), new Cutoff(ranges)));
     }
 
+    /** Whether a source has the start of a generation's opening, with a cutoff or without. */
+    public static boolean hasOpening(RecordSource record, int generation) {
+        return changes(record, Generations.start(generation), 1).stream()
+                .anyMatch(first -> first.event() instanceof Change.OpeningStarted);
+    }
+
     /** Whether a source has posted beyond the place of a generation's cutoff. */
     public static boolean isPastIn(RecordSource record, int generation) {
         long startId = Generations.start(generation);

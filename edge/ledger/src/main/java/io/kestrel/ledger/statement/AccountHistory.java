@@ -2,6 +2,7 @@ package io.kestrel.ledger.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.IntStream;
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Asset;
@@ -206,6 +207,16 @@ public record AccountHistory(
         @Override
         public void onUnproved() {
             stopped |= omsGroups > 1;
+        }
+
+        /** The entry that the page should follow may be among those that a restore has left out. It then follows all of them. */
+        @Override
+        public void beforeOpening(Period period) {
+            long openingMinute = period.start.timeMs() / Draft.MINUTE_MS;
+            if (requireNonNull(replay).hasMetUnproved() && !from.afterName.isEmpty() && openingMinute >= firstMinute) {
+                found |= openingMinute > firstMinute
+                        || IntStream.rangeClosed(1, replay.periodsBegun()).anyMatch(earlier -> from.afterName.startsWith(earlier + "."));
+            }
         }
 
         @Override

@@ -146,7 +146,7 @@ final class ModelLedger implements RecordSource, Daybook {
         return venue.rows(stream).containsKey(id) ? requireNonNull(venue.rows(stream).get(id)).last() : new Position(id, 0);
     }
 
-    private void skipTo(String stream, long id) {
+    void skipTo(String stream, long id) {
         cursors.merge(stream, id, Math::max);
     }
 

@@ -109,8 +109,13 @@ final class ModelVenue {
         move(account, 0, units, key);
     }
 
-    /** The buyer is the taker. */
     void match() {
+        int buyer = 1 + random.nextInt(2 * groups);
+        match(buyer, 1 + (buyer + random.nextInt(2 * groups - 1)) % (2 * groups));
+    }
+
+    /** The buyer is the taker. */
+    void match(int buyer, int seller) {
         var fill = new Trade();
         fill.timeMs = nowMs;
         fill.generation = generation;
@@ -118,8 +123,8 @@ final class ModelVenue {
         fill.resultId = ++state.resultId;
         fill.instrument = 1;
         fill.takerBuys = true;
-        fill.buyer = 1 + random.nextInt(2 * groups);
-        fill.seller = 1 + (fill.buyer + random.nextInt(2 * groups - 1)) % (2 * groups);
+        fill.buyer = buyer;
+        fill.seller = seller;
         fill.price = random.nextLong(1, 300);
         fill.quantity = random.nextLong(1, 300);
         state.fills.add(fill);
@@ -147,9 +152,12 @@ final class ModelVenue {
         return saved;
     }
 
-    /** One group goes on from a survivor that lacks a deposit. */
     void forceAdmission() {
-        int group = 1 + random.nextInt(groups);
+        forceAdmission(1 + random.nextInt(groups));
+    }
+
+    /** The group goes on from a survivor that lacks a deposit. */
+    void forceAdmission(int group) {
         move(2 * group, 0, -random.nextLong(100_000), "");
         open(group, Change.Cause.FORCED_ADMISSION, List.of());
     }
