@@ -2,7 +2,6 @@ package io.kestrel.api;
 
 import static io.kestrel.api.ApiRoute.Access.ANYONE;
 
-import java.util.NavigableMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -237,8 +237,11 @@ final class MarketCalls {
 
     private void requireCertain(Holder holder, String wayOut) {
         if (history.isInDoubt(holder.listing)) {
-            throw new Refusal(409, "a restore may have undone some of these trades of " + holder.instrument.symbol()
-                    + ", and nothing records which, since a release before 0.6.0 made it or the ledgers lack its cutoff. " + wayOut);
+            throw new Refusal(
+                    409,
+                    "a restore may have undone some of these trades of " + holder.instrument.symbol()
+                            + ", and nothing records which, since a release before 0.6.0 made it or the ledgers lack its cutoff. "
+                            + wayOut);
         }
     }
 

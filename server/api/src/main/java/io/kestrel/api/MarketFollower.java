@@ -1,27 +1,27 @@
 package io.kestrel.api;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.kestrel.protocol.Generations;
-import io.kestrel.protocol.Cutoff;
-import io.kestrel.ledger.record.CountedRecord;
 import io.kestrel.client.KestrelException;
+import io.kestrel.ledger.record.CountedRecord;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.ledger.record.TradeSearch;
 import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Cutoff;
+import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Feeds the {@link MarketHistory} from the record, which unlike the bus has every trade and needs no consumer's cursor. */

@@ -148,7 +148,8 @@ final class MarketHistory implements AutoCloseable {
 
     boolean isInDoubt(long listing) {
         return inTransaction(() -> {
-            try (ResultSet row = bound("SELECT 1 FROM doubted WHERE instrument = ?", listing).executeQuery()) {
+            try (ResultSet row =
+                    bound("SELECT 1 FROM doubted WHERE instrument = ?", listing).executeQuery()) {
                 return row.next();
             }
         });

@@ -53,6 +53,8 @@ final class StandingTrades {
         Position lost = undone.mark();
         return restores.isEmpty()
                 ? lost
-                : new Position(lost.id(), List.of(lost, restores, rows.hidden()).toString().hashCode());
+                : new Position(
+                        lost.id(),
+                        List.of(lost, restores, rows.hidden()).toString().hashCode());
     }
 }

@@ -3,18 +3,17 @@ package io.kestrel.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.Stream;
-import io.kestrel.protocol.OmsReply;
-import io.kestrel.protocol.Cutoff;
-import io.kestrel.ledger.record.CutoffPlanner;
 import io.kestrel.ledger.record.Blocks;
+import io.kestrel.ledger.record.CutoffPlanner;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.Change;
+import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -267,9 +267,11 @@ class MarketHistoryTest {
         trade(1);
         List<Block> first = streams.get(0);
         Position cut = first.get(first.size() - 1).after();
-        Block again = Block.of(Generations.founding(2), 1, first.get(first.size() - 1).messages());
+        Block again =
+                Block.of(Generations.founding(2), 1, first.get(first.size() - 1).messages());
         Cutoff cutoff = CutoffPlanner.ofPromotion(
-                Map.of("changes-1", 0L, "trades-1", cut.id(), "trades-2", (long) streams.get(1).size()),
+                Map.of("changes-1", 0L, "trades-1", cut.id(), "trades-2", (long)
+                        streams.get(1).size()),
                 Map.of("trades-1", again.last().id()),
                 3);
         RecordSource promoted = followedBy(Map.of("trades-1", again, "changes-1", opening(3, cutoff.ranges())));
@@ -307,8 +309,12 @@ class MarketHistoryTest {
 
     private static Block opening(int generation, List<Cutoff.Range> cutoff) {
         var out = new Writer();
-        Stream.concat(Stream.of(new Change.OpeningStarted(Change.Cause.RESTORE, cutoff.size())), cutoff.stream().map(Cutoff.Range::line))
-                .forEach(event -> Change.CODEC.write(new Change(1, 0, 0, event), out.beginMessage()).endMessage());
+        Stream.concat(
+                        Stream.of(new Change.OpeningStarted(Change.Cause.RESTORE, cutoff.size())),
+                        cutoff.stream().map(Cutoff.Range::line))
+                .forEach(event -> Change.CODEC
+                        .write(new Change(1, 0, 0, event), out.beginMessage())
+                        .endMessage());
         return Block.of(Generations.founding(generation), 1 + cutoff.size(), out.view());
     }
 

@@ -2,7 +2,6 @@ package io.kestrel.ledger.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.IntStream;
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Asset;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -215,7 +215,8 @@ public record AccountHistory(
             long openingMinute = period.start.timeMs() / Draft.MINUTE_MS;
             if (requireNonNull(replay).hasMetUnproved() && !from.afterName.isEmpty() && openingMinute >= firstMinute) {
                 found |= openingMinute > firstMinute
-                        || IntStream.rangeClosed(1, replay.periodsBegun()).anyMatch(earlier -> from.afterName.startsWith(earlier + "."));
+                        || IntStream.rangeClosed(1, replay.periodsBegun())
+                                .anyMatch(earlier -> from.afterName.startsWith(earlier + "."));
             }
         }
 

@@ -234,7 +234,9 @@ public final class Bookkeeper {
             if (gap.cause() == Gap.Cause.DAMAGED || (!gap.cause().isRestore() && afterId >= rows.lastId(stream))) {
                 return new Piece.End(afterId, "");
             }
-            if (scribe != null && scribe.outlines.stream().anyMatch(outline -> outline.hasOutlived(stream, afterId, piece, absences))) {
+            if (scribe != null
+                    && scribe.outlines.stream()
+                            .anyMatch(outline -> outline.hasOutlived(stream, afterId, piece, absences))) {
                 lastSoundVolume = 0;
                 throw new KestrelException("the database has lost " + gap.range() + " of " + stream);
             }

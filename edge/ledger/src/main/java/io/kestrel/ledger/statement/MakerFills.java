@@ -1,11 +1,11 @@
 package io.kestrel.ledger.statement;
 
-import java.util.Optional;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,8 @@ final class MakerFills {
                     record,
                     Streams.trades(takers.group),
                     afterId,
-                    gap -> takers.tradesIn(gap, matchingGroup, record).ifPresent(found -> gaps.add(found.after(resultId))));
+                    gap -> takers.tradesIn(gap, matchingGroup, record)
+                            .ifPresent(found -> gaps.add(found.after(resultId))));
             takenId = afterId;
         }
 
@@ -102,7 +103,9 @@ final class MakerFills {
         for (Source source : all) {
             long lastId = source.trades.id() - (sources.contains(source) ? 1 : 0);
             for (MissingTrades gap : source.gaps) {
-                lastId = gap.lastResultId() > settledId ? Math.min(lastId, gap.missing().gap().from().id()) : lastId;
+                lastId = gap.lastResultId() > settledId
+                        ? Math.min(lastId, gap.missing().gap().from().id())
+                        : lastId;
             }
             var behind = new Messages(record, Streams.trades(source.takers.group), source.takenId);
             while (behind.next(lastId)
@@ -161,7 +164,9 @@ final class MakerFills {
         while (source.trades.next(source.takers.lastTradeId)) {
             Trade trade = source.head.read(source.trades.message);
             source.resultId = trade.matchingGroup == matchingGroup ? trade.resultId : source.resultId;
-            if (trade.matchingGroup == matchingGroup && !source.repeats(trade) && (makers.knows(trade.buyer) || makers.knows(trade.seller))) {
+            if (trade.matchingGroup == matchingGroup
+                    && !source.repeats(trade)
+                    && (makers.knows(trade.buyer) || makers.knows(trade.seller))) {
                 int place = 0;
                 while (place < sources.size() && sources.get(place).head.resultId < trade.resultId) {
                     place++;

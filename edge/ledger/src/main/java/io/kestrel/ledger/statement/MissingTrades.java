@@ -43,7 +43,8 @@ record MissingTrades(String stream, Piece.Missing missing, long afterResultId, l
 
     boolean areIncludedIn(Period period, int matchingGroup) {
         return lastResultId <= period.includedThrough(matchingGroup)
-                || (period.kind == Movement.Kind.RESTORE && missing.gap().to().id() <= Generations.start(period.generation));
+                || (period.kind == Movement.Kind.RESTORE
+                        && missing.gap().to().id() <= Generations.start(period.generation));
     }
 
     private static long settledIn(Change change, int matchingGroup) {
@@ -51,7 +52,9 @@ record MissingTrades(String stream, Piece.Missing missing, long afterResultId, l
             return through.resultId();
         }
         return change.marks().stream()
-                .mapToLong(mark -> mark instanceof Change.Settled settled && settled.matchingGroup() == matchingGroup ? settled.resultId() : 0)
+                .mapToLong(mark -> mark instanceof Change.Settled settled && settled.matchingGroup() == matchingGroup
+                        ? settled.resultId()
+                        : 0)
                 .sum();
     }
 }

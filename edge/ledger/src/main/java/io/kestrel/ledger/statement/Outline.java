@@ -1,7 +1,7 @@
 package io.kestrel.ledger.statement;
 
-import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.Gap;
+import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Codec;
@@ -119,12 +119,15 @@ final class Outline {
         long lastId = lastChangeId;
         if (piece instanceof Piece.Missing missing) {
             Gap gap = missing.gap();
-            if (gap.cause().isRestore() && !Absence.cover(absences, stream, gap.from().id(), afterId)) {
+            if (gap.cause().isRestore()
+                    && !Absence.cover(absences, stream, gap.from().id(), afterId)) {
                 return true;
             }
             lastId = Math.min(lastId, gap.to().id());
         }
-        return !(piece instanceof Piece.Held) && stream.equals(Streams.changes(group)) && !Absence.cover(absences, stream, afterId, lastId);
+        return !(piece instanceof Piece.Held)
+                && stream.equals(Streams.changes(group))
+                && !Absence.cover(absences, stream, afterId, lastId);
     }
 
     /** Whether it, or a replay that went by it, may have read any of a range. */
@@ -148,8 +151,12 @@ final class Outline {
     /** Empty if a gap in the group's trades has none that count. */
     Optional<MissingTrades> tradesIn(Piece.Missing missing, int matchingGroup, RecordSource record) {
         Gap gap = missing.gap();
-        boolean beforeItsStart = !periods.isEmpty() && !periods.get(0).lacksPast && gap.to().id() <= periods.get(0).start.afterTradeId();
-        if (gap.isJump() && (beforeItsStart || (gap.cause().isRestore() && missing.unanswered().isEmpty()))) {
+        boolean beforeItsStart = !periods.isEmpty()
+                && !periods.get(0).lacksPast
+                && gap.to().id() <= periods.get(0).start.afterTradeId();
+        if (gap.isJump()
+                && (beforeItsStart
+                        || (gap.cause().isRestore() && missing.unanswered().isEmpty()))) {
             return Optional.empty();
         }
         return Optional.of(missingTrades.computeIfAbsent(

@@ -372,8 +372,11 @@ final class Replay {
         if (starting != null) {
             for (MakerFills fills : makerFills) {
                 settleWhile(fills, starting::follows);
-                requireFillsThrough(fills, starting.kind == Movement.Kind.RESTORE
-                        ? Generations.start(starting.generation) : starting.includedThrough(fills.matchingGroup));
+                requireFillsThrough(
+                        fills,
+                        starting.kind == Movement.Kind.RESTORE
+                                ? Generations.start(starting.generation)
+                                : starting.includedThrough(fills.matchingGroup));
             }
             visitor.beforeOpening(starting);
         }
@@ -385,7 +388,8 @@ final class Replay {
         } else if (opening != null) {
             opening.apply(change);
         } else if (accounts != null && !(change.event() instanceof Change.OpeningBalance)) {
-            // The balances of an opening whose start is lost would be added without entries, and falsify all later days.
+            // The balances of an opening whose start is lost would be added without entries, and falsify all later
+            // days.
             accounts.apply(change);
         }
         marked |= change.marks().contains(new Change.MarksBegin());

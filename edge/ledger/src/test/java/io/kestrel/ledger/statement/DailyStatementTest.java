@@ -670,7 +670,7 @@ class DailyStatementTest {
         open(2, NOON, Change.Cause.START, 0, new Change.OpeningBalance(2, ETH, 50_000));
         trade(2, NOON + 1, 1, 10_000);
         change(1, NOON + 2, new Change.Transferred("out", 0, 1, 1, ETH, -10_000));
-        open(1, NOON + 3, Change.Cause.RESTORE, 0, new Change.OpeningBalance(1, USD, 1_000_000));
+        open(1, NOON + 3, Change.Cause.RESTORE, 1, new Change.OpeningBalance(1, USD, 1_000_000));
         open(2, NOON + 3, Change.Cause.RESTORE, 1, new Change.OpeningBalance(2, ETH, 50_000));
         close(NOON + 3 * DAY_MS);
         RecordSource whole = source();

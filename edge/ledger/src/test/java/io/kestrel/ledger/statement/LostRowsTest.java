@@ -114,7 +114,8 @@ class LostRowsTest {
         restoreBlindly(backup);
         nextDay();
 
-        assertThat(statement(whole(), MONDAY)).noneMatch(line -> line.reference().equals("k0"));
+        assertThat(statement(whole(), MONDAY))
+                .noneMatch(line -> line.reference().equals("k0"));
         assertThatThrownBy(() -> statement(without((stream, id) -> id == Generations.start(2) + 2), MONDAY))
                 .hasMessageContaining("which of that counts")
                 .hasMessageContaining("restore the record");
@@ -152,7 +153,10 @@ class LostRowsTest {
 
     private void restoreBlindly(ModelVenue.State backup) {
         var unheard = new CutoffPlanner.Ends(Map.of(), false);
-        venue.restore(backup, CutoffPlanner.ofRestore(without((stream, id) -> true), backup.ends, unheard, 2).ranges());
+        venue.restore(
+                backup,
+                CutoffPlanner.ofRestore(without((stream, id) -> true), backup.ends, unheard, 2)
+                        .ranges());
     }
 
     private ModelLedger whole() {
@@ -162,7 +166,11 @@ class LostRowsTest {
     private ModelLedger without(BiPredicate<String, Long> lost) {
         var ledger = new ModelLedger(venue, folder);
         for (String stream : venue.streams) {
-            ledger.add(stream, venue.rows(stream).keySet().stream().filter(id -> !lost.test(stream, id)).toList());
+            ledger.add(
+                    stream,
+                    venue.rows(stream).keySet().stream()
+                            .filter(id -> !lost.test(stream, id))
+                            .toList());
             ledger.skipTo(stream, venue.lastId(stream));
         }
         return ledger;

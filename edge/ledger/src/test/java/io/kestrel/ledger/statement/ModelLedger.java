@@ -113,7 +113,9 @@ final class ModelLedger implements RecordSource, Daybook {
 
     @Override
     public DirectBuffer ask(int omsGroup, Question question) {
-        return (keepers.isEmpty() ? DaybookVolumes.stored(List.of(folder), omsGroup) : keepers.get(omsGroup - 1).shelf())
+        return (keepers.isEmpty()
+                        ? DaybookVolumes.stored(List.of(folder), omsGroup)
+                        : keepers.get(omsGroup - 1).shelf())
                 .answer(question);
     }
 
@@ -143,7 +145,9 @@ final class ModelLedger implements RecordSource, Daybook {
     }
 
     private Position positionOf(String stream, long id) {
-        return venue.rows(stream).containsKey(id) ? requireNonNull(venue.rows(stream).get(id)).last() : new Position(id, 0);
+        return venue.rows(stream).containsKey(id)
+                ? requireNonNull(venue.rows(stream).get(id)).last()
+                : new Position(id, 0);
     }
 
     void skipTo(String stream, long id) {

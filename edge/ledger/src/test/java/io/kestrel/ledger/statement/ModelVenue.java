@@ -249,7 +249,9 @@ final class ModelVenue {
         out.endMessage();
         Block row = Block.of(requireNonNull(state.ends.get(stream)), 1, out.view());
         state.ends.put(stream, row.last());
-        state.ancestry.computeIfAbsent(stream, unused -> new ArrayList<>()).add(row.last().id());
+        state.ancestry
+                .computeIfAbsent(stream, unused -> new ArrayList<>())
+                .add(row.last().id());
         rows(stream).put(row.last().id(), row);
     }
 

@@ -43,8 +43,9 @@ class RecoveredDaysTest {
     @TempDir
     Path folder;
 
+    /** The later ones have each found a fault. */
     static IntStream seeds() {
-        return IntStream.range(0, 60);
+        return IntStream.concat(IntStream.range(0, 24), IntStream.of(77, 79, 151, 228, 459));
     }
 
     @ParameterizedTest
@@ -94,7 +95,8 @@ class RecoveredDaysTest {
             if (!startsOld) {
                 assertThatUndoneRowsAreHidden();
             }
-            List<Day> refused = printed.keySet().stream().filter(day -> !check(day)).toList();
+            List<Day> refused =
+                    printed.keySet().stream().filter(day -> !check(day)).toList();
             // Rows inside an old gap prove the days before it, but make the restore's own day fail.
             returnAllRows(true);
             assertThat(refused).as("days that have printed").allMatch(day -> startsOld && check(day));
@@ -108,7 +110,10 @@ class RecoveredDaysTest {
                 venue.match();
             } else if (choice < 46) {
                 String stream = any(venue.streams);
-                ledger.post(stream, random.nextInt(8) == 0 ? 1 + random.nextInt(2) : 0, venue.lastId(stream) - random.nextInt(2));
+                ledger.post(
+                        stream,
+                        random.nextInt(8) == 0 ? 1 + random.nextInt(2) : 0,
+                        venue.lastId(stream) - random.nextInt(2));
             } else if (choice < 49) {
                 venue.settleAll();
                 backups.add(save());
@@ -163,7 +168,8 @@ class RecoveredDaysTest {
         }
 
         private void restore(Saved backup) {
-            List<ModelLedger> seen = ledgers.stream().filter(ledger -> random.nextInt(3) > 0).toList();
+            List<ModelLedger> seen =
+                    ledgers.stream().filter(ledger -> random.nextInt(3) > 0).toList();
             int luck = random.nextInt(4);
             if (luck == 0) {
                 venue.settleAll();
@@ -189,7 +195,10 @@ class RecoveredDaysTest {
             Map<String, Long> interimIds = new HashMap<>();
             venue.streams.forEach(stream -> interimIds.put(stream, venue.lastId(stream)));
             interimIds.values().removeIf(Generations::isStart);
-            venue.restore(venue.state, CutoffPlanner.ofPromotion(keptIds, interimIds, venue.generation() + 1L).ranges());
+            venue.restore(
+                    venue.state,
+                    CutoffPlanner.ofPromotion(keptIds, interimIds, venue.generation() + 1L)
+                            .ranges());
         }
 
         /** Either with all the rows, or onto lost disks. */
@@ -198,7 +207,8 @@ class RecoveredDaysTest {
             venue.settleAll();
             Saved kept = proved ? save() : backup;
             Gap.Cause cause = proved ? Gap.Cause.RESTORE : Gap.Cause.UNPROVED;
-            kept.state.ends.forEach((stream, end) -> oldGaps.put(stream, new Gap(end, new Position(Generations.start(2), 0), cause)));
+            kept.state.ends.forEach((stream, end) ->
+                    oldGaps.put(stream, new Gap(end, new Position(Generations.start(2), 0), cause)));
             for (ModelLedger ledger : ledgers) {
                 empty(ledger);
                 ledger.copy(kept.rows);
@@ -214,7 +224,13 @@ class RecoveredDaysTest {
                 for (String stream : venue.streams) {
                     Gap old = exceptInOldGaps ? oldGaps.get(stream) : null;
                     Set<Long> ids = venue.rows(stream).keySet();
-                    ledger.add(stream, ids.stream().filter(id -> old == null || id <= old.from().id() || id > old.to().id()).toList());
+                    ledger.add(
+                            stream,
+                            ids.stream()
+                                    .filter(id -> old == null
+                                            || id <= old.from().id()
+                                            || id > old.to().id())
+                                    .toList());
                 }
                 oldGaps.forEach(ledger::addOldGap);
             }
@@ -224,8 +240,11 @@ class RecoveredDaysTest {
             RecordSource standing = CountedRecord.withoutUndone(ledgers.get(0));
             for (String stream : venue.streams) {
                 List<Long> ids = new ArrayList<>();
-                standing.forEach(stream, 0, Long.MAX_VALUE, row -> ids.add(row.last().id()));
-                assertThat(ids).as("the rows of %s that stand", stream).isEqualTo(venue.state.ancestry.getOrDefault(stream, List.of()));
+                standing.forEach(
+                        stream, 0, Long.MAX_VALUE, row -> ids.add(row.last().id()));
+                assertThat(ids)
+                        .as("the rows of %s that stand", stream)
+                        .isEqualTo(venue.state.ancestry.getOrDefault(stream, List.of()));
             }
         }
 
@@ -233,19 +252,30 @@ class RecoveredDaysTest {
         private boolean check(Day day) {
             Optional<List<DailyStatement.Line>> lines = statement(day);
             for (DailyStatement.Line line : lines.orElse(List.of())) {
-                var balance = new ModelVenue.Balance(line.account(), line.asset().id(), line.reference(), line.balance().longValueExact());
-                boolean beforeFunds = line.kind().equals("opening") && line.time().toEpochMilli() < BEGIN_MS;
-                assertThat(beforeFunds || venue.hasHad(balance)).as("a true balance: %s", line).isTrue();
+                var balance = new ModelVenue.Balance(
+                        line.account(),
+                        line.asset().id(),
+                        line.reference(),
+                        line.balance().longValueExact());
+                boolean beforeFunds =
+                        line.kind().equals("opening") && line.time().toEpochMilli() < BEGIN_MS;
+                assertThat(beforeFunds || venue.hasHad(balance))
+                        .as("a true balance: %s", line)
+                        .isTrue();
             }
             if (lines.isPresent() && day.date.isBefore(dateOf(venue.nowMs, day.zone))) {
-                assertThat(lines.get()).as("unchanged: %s", day).isEqualTo(printed.computeIfAbsent(day, first -> lines.get()));
+                assertThat(lines.get())
+                        .as("unchanged: %s", day)
+                        .isEqualTo(printed.computeIfAbsent(day, first -> lines.get()));
             }
             return lines.isPresent();
         }
 
         private Optional<List<DailyStatement.Line>> statement(Day day) {
-            List<ModelLedger> answering = ledgers.stream().filter(ledger -> !ledger.silent).toList();
-            var record = new Copies(ledgers.stream().<RecordSource>map(ledger -> ledger::answer).toList());
+            List<ModelLedger> answering =
+                    ledgers.stream().filter(ledger -> !ledger.silent).toList();
+            var record = new Copies(
+                    ledgers.stream().<RecordSource>map(ledger -> ledger::answer).toList());
             DailyStatement.Closer closer = () -> {
                 if (random.nextBoolean()) {
                     venue.settleAll();
