@@ -50,10 +50,16 @@ public record ClusterConfig(
                         .toList();
     }
 
-    /** The nodes that run, and take in what the replicated groups give out: gateways, ledgers, feeds, APIs and the standby's keeper. */
-    public List<NodeConfig> readersOfGroups() {
+    /** The nodes that run, and take in what a group gives out: gateways, ledgers, feeds, APIs, the standby's keeper, and for order management matching. */
+    public List<NodeConfig> readersOf(String group) {
+        boolean sendsOrders = Streams.kind(group).equals("oms");
         Stream<NodeConfig> keeper = sites.hasStandby() ? Stream.of(sites.keeperAt(sites.standby())) : Stream.of();
-        return Stream.concat(nodes.stream().filter(node -> !node.isReplica()), keeper)
+        return Stream.concat(
+                        nodes.stream()
+                                .filter(node -> !node.isReplica()
+                                        || (sendsOrders
+                                                && Streams.kind(node.group()).equals("matching"))),
+                        keeper)
                 .toList();
     }
 

@@ -6,7 +6,7 @@ import org.agrona.DirectBuffer;
 public interface Scratchpad {
     int CAPACITY = 8_192;
 
-    /** A replica's witness has so many at the start. */
+    /** A replica's witness has so many at the start, and its tick follows. */
     int WITNESS_BYTES = 256;
 
     /** Its date has so many at the end. */

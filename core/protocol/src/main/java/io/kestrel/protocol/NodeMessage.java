@@ -18,7 +18,7 @@ public sealed interface NodeMessage {
      * Asks for a {@link Leadership} now and after every change.
      *
      * @param stranded the caller needs the leader and hears none. Only a node's key is believed
-     * @param steadyMs the caller's monotonic clock, against which even its first batch or block shows how long it has waited
+     * @param steadyMs the caller's monotonic clock, for a leader of 0.6.0
      */
     @Tag(32)
     record Watch(@Since(2) boolean stranded, @Since(6) long steadyMs) implements NodeMessage {
@@ -237,7 +237,7 @@ public sealed interface NodeMessage {
      * {@link Submitted} has confirmed. A change of leader drops any number of the last ones.
      *
      * @param timeMs the time that its deadlines go by, at the sending. Zero if the gateway knows none
-     * @param steadyMs the gateway's monotonic clock at that moment
+     * @param steadyMs the gateway's monotonic clock at that moment, for a leader of 0.6.0
      */
     @Tag(48)
     record Submit(
@@ -254,20 +254,28 @@ public sealed interface NodeMessage {
     /**
      * The oldest unconfirmed batches, of this size in all, have been applied.
      *
-     * @param timeMs the log's time of the last of them; zero under rules that know no deadlines
-     * @param index of the entry with that time
-     * @param steps those that led to that time
+     * @param timeMs the time that deadlines go by, at some moment since then; zero under rules that know no deadlines
+     * @param index only release 0.6.0 gives it or reads it
+     * @param steps likewise
+     * @param dateMs the latest date that was possible at that moment, for deadlines in Unix time; zero if the time is itself a date
      */
     @Tag(49)
     record Submitted(
             int bytes,
             @Since(5) long timeMs,
             @Since(6) long index,
-            @Since(6) List<StepBack.Seen> steps) implements NodeMessage {
-        public Submitted(int bytes, long timeMs) {
-            this(bytes, timeMs, 0, List.of());
+            @Since(6) List<Step> steps,
+            @Since(7) long dateMs) implements NodeMessage {
+        public record Step(long beforeIndex, long stepMs) {}
+
+        public Submitted(int bytes, long timeMs, long dateMs) {
+            this(bytes, timeMs, 0, List.of(), dateMs);
         }
     }
+
+    /** A {@link Submit}'s time was ahead of the leader's tick, so its deadlines are too late. It is dropped, and the link closes. */
+    @Tag(183)
+    record TickIsBehind() implements NodeMessage {}
 
     /** An operator's request to this very node, answered with an empty {@link Reply} or {@link Rejected}. */
     sealed interface Control extends NodeMessage {

@@ -125,6 +125,7 @@ public final class Rights {
                 || message instanceof NodeMessage.Reply
                 || message instanceof NodeMessage.Rejected
                 || message instanceof NodeMessage.Submitted
+                || message instanceof NodeMessage.TickIsBehind
                 || message instanceof NodeMessage.Vouched) {
             return NOBODY;
         }

@@ -124,6 +124,19 @@ public sealed interface LogCommand {
     @Tag(42)
     record KeepRoll(String group, long generation, Lineage lineage) implements LogCommand {}
 
+    /**
+     * Gateways' batches.
+     *
+     * @param tickMs the leader's tick, by which their deadlines are judged; or zero, and then the entry's date judges them
+     * @param term with a tick, that leader's
+     */
     @Tag(6)
-    record Submit(DirectBuffer batch) implements LogCommand {}
+    record Submit(
+            DirectBuffer batch,
+            @Since(7) long tickMs,
+            @Since(7) long term) implements LogCommand {
+        public Submit(DirectBuffer batch) {
+            this(batch, 0, 0);
+        }
+    }
 }

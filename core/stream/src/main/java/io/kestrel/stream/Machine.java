@@ -85,7 +85,7 @@ public interface Machine {
     default void foresee(LogCommand command) {}
 
     /** Takes a gateway's batch. */
-    default void onSubmit(DirectBuffer batch, long timeMs) {}
+    default void onSubmit(LogCommand.Submit submit, long timeMs) {}
 
     /**
      * Checks a call on the leader before it enters the log.

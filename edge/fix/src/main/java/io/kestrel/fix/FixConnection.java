@@ -224,7 +224,6 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
             loaded.setDeadlines(sinceNs -> session().deadlineAfter(sinceNs, deadlineMs));
         }
         loaded.carryDeadlinesBy(session()::carryOver);
-        loaded.outbox.followStepsBack(session()::steppedBackMs);
         loaded.takeTermsWhile(session()::takesTerms);
         loaded.retellStatesBy(notices::tellAll);
         loaded.logBy(line ->

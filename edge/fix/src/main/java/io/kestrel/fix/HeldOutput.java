@@ -3,7 +3,6 @@ package io.kestrel.fix;
 import io.kestrel.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quickfix.Responder;
 
@@ -11,7 +10,7 @@ import quickfix.Responder;
  * Holds what a session does to the outside world, messages and requests alike, until a successor would know of it.
  */
 final class HeldOutput implements Responder {
-    private record Held(long save, Request item, long steppedBackMs) {}
+    private record Held(long save, Request item) {}
 
     /** A message, or in its place a resend. */
     private record Outgoing(
@@ -22,7 +21,6 @@ final class HeldOutput implements Responder {
     private final SessionNotes sessionNotes;
     private final ArrayDeque<Outgoing> messages = new ArrayDeque<>();
     private final ArrayDeque<Held> requests = new ArrayDeque<>();
-    private LongSupplier steppedBackMs = () -> 0;
     private long heldBytes;
     private int resends;
     private boolean disconnected;
@@ -32,14 +30,9 @@ final class HeldOutput implements Responder {
         this.sessionNotes = sessionNotes;
     }
 
-    /** See {@link io.kestrel.gateway.session.Session#steppedBackMs}. */
-    void followStepsBack(LongSupplier totalMs) {
-        steppedBackMs = totalMs;
-    }
-
     /** It leaves after this save, and after the requests before it. */
     void submit(Request request, long save) {
-        requests.add(new Held(save, request, steppedBackMs.getAsLong()));
+        requests.add(new Held(save, request));
     }
 
     /** What {@code sender} sends waits only for the messages before it, because a successor would send it too. */
@@ -100,11 +93,7 @@ final class HeldOutput implements Responder {
     boolean releaseRequests(Consumer<Request> toExchange) {
         int before = requests.size();
         while (!requests.isEmpty() && sessionNotes.isSaved(requests.element().save())) {
-            Held held = requests.remove();
-            Request request = held.item;
-            if (request.deadlineMs != 0) {
-                request.deadlineMs = Math.max(1, request.deadlineMs - (steppedBackMs.getAsLong() - held.steppedBackMs));
-            }
+            Request request = requests.remove().item;
             toExchange.accept(request);
             request.memo = null;
         }

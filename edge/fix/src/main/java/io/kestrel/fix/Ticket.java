@@ -217,7 +217,6 @@ final class Ticket {
         }
         if (mayBeEntered) {
             out.varint(deadline.timeMs()).varint(deadline.timeMs() - deadline.sinceMs());
-            out.varint(deadline.index());
         }
         return Pages.toArray(out.view());
     }
@@ -255,7 +254,7 @@ final class Ticket {
             long timeMs = in.addedVarint();
             // 0.5.0's end here.
             long sinceMs = in.remaining() > 0 ? timeMs - in.varint() : 0;
-            ticket.deadline = new Deadline(timeMs, sinceMs, in.addedVarint());
+            ticket.deadline = new Deadline(timeMs, sinceMs);
         }
         return ticket;
     }

@@ -260,24 +260,12 @@ class FixSessionTest {
     }
 
     @Test
-    void aStepBackWhileARequestWaitsForItsSaveLengthensNoDeadline() throws Exception {
-        long[] steppedBackMs = {7_000};
-        firm.logOn(RESET).conversation().setDeadlines(sinceNs -> new Deadline(1_000_000, 0, 0));
-        firm.conversation().outbox.followStepsBack(() -> steppedBackMs[0]);
-        firm.buy("11=a");
-        steppedBackMs[0] += 60_000;
-        firm.read("");
-
-        assertThat(firm.submitted).map(request -> request.deadlineMs).containsExactly(940_000L);
-    }
-
-    @Test
     void aStoredDeadlineIsCarriedOverWholeWhateverTheNextLogonAsksFor() throws Exception {
-        Deadline given = new Deadline(1_600_000, 1_000_000, 77);
+        Deadline given = new Deadline(1_600_000, 1_000_000);
         firm.logOn(RESET).conversation().setDeadlines(sinceNs -> given);
         firm.buy("11=a").read("");
         firm.replay = opened -> {
-            opened.setDeadlines(sinceNs -> new Deadline(1_007_000, 1_002_000, 78));
+            opened.setDeadlines(sinceNs -> new Deadline(1_007_000, 1_002_000));
             opened.carryDeadlinesBy(stored -> stored.equals(given) ? 1_540_000 : 1);
         };
 
@@ -327,7 +315,7 @@ class FixSessionTest {
     }
 
     private static Deadline millionLessAge(long sinceNs) {
-        return new Deadline(1_000_000 - (System.nanoTime() - sinceNs) / 1_000_000, 0, 0);
+        return new Deadline(1_000_000 - (System.nanoTime() - sinceNs) / 1_000_000, 0);
     }
 
     @ParameterizedTest

@@ -73,7 +73,7 @@ public final class RequestTable {
     @EveryField(
             of = Request.class,
             except = {"totalBefore", "makerRate", "takerRate"})
-    static void setTerms(Request request, long timeMs, long[] row) {
+    static void setTerms(Request request, long timeMs, long tickMs, long[] row) {
         row[ACCOUNT.index()] = request.account;
         row[INSTRUMENT.index()] = request.instrument;
         row[REQUEST.index()] = request.number;
@@ -90,7 +90,7 @@ public final class RequestTable {
         row[STOP_PRICE.index()] = request.stopPrice;
         row[EXPIRY_MS.index()] = request.expiryMs;
         row[DEADLINE_AFTER_MS.index()] =
-                request.deadlineMs == 0 ? DEADLINE_AFTER_MS.absent() : request.deadlineMs - timeMs;
+                request.deadlineMs == 0 ? DEADLINE_AFTER_MS.absent() : request.deadlineMs - tickMs;
     }
 
     /**

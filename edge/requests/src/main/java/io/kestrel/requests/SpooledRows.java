@@ -95,7 +95,7 @@ final class SpooledRows implements Closeable {
     private final Pairs events = new Pairs(STRIDE);
     private int[] offsets;
 
-    /** Each time, and each receipt's first place, first sequence and time. Together they stay in the cache. */
+    /** Each time and its tick, and each receipt's first place, first sequence and time. Together they stay in the cache. */
     private final LongArrayList numbers = new LongArrayList();
 
     private int time;
@@ -109,6 +109,7 @@ final class SpooledRows implements Closeable {
     SpooledRows(Path file, String cluster, long lastId, Question.Filter filter) throws IOException {
         spool = new Spool.Mapped(file, cluster);
         this.filter = filter;
+        numbers.addLong(0);
         numbers.addLong(0);
         // Doubling up to a whole part would take more than a small heap has.
         int room = STRIDE
@@ -180,6 +181,7 @@ final class SpooledRows implements Closeable {
         } else if (kind == Recorded.TIME) {
             time = numbers.size();
             numbers.addLong(bodyAt(offset).varint());
+            numbers.addLong(in.remaining() > 0 ? in.varint() : numbers.getLong(time));
             noteTime(numbers.getLong(time));
         } else if (kind == Recorded.RECEIPT) {
             indexReceipt(offset);
@@ -292,7 +294,7 @@ final class SpooledRows implements Closeable {
         row[RequestTable.BROKER_LAST.index()] = key % 2 == 1 ? in.varint() : 0;
         row[RequestTable.MATCHING_GROUP.index()] = in.u8();
         long place = in.varint();
-        RequestTable.setTerms(request.read(in), timeMs, row);
+        RequestTable.setTerms(request.read(in), timeMs, numbers.getLong(offsets[at + TIME] + 1), row);
         if (offsets[at + RECEIPT] == 0) {
             row[RequestTable.OUTCOME.index()] =
                     outcome == Outcome.ACCEPTED ? RequestTable.PENDING : RequestTable.code(outcome);

@@ -27,6 +27,7 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.Writer;
+import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Outbox;
 import java.io.ByteArrayInputStream;
@@ -125,6 +126,9 @@ final class TestVenue {
             return Block.of(next.isEmpty() ? last() : next.get(0).after(), next.size(), all.view());
         }
     }
+
+    /** With none, deadlines go by the date. */
+    long tickMs;
 
     TestVenue(long seed, int rules) {
         random = new SplittableRandom(seed);
@@ -376,7 +380,7 @@ final class TestVenue {
     }
 
     void submit(int group, Writer batch) {
-        oms.get(group - 1).onSubmit(batch.view(), timeMs);
+        oms.get(group - 1).onSubmit(new LogCommand.Submit(batch.view(), tickMs, 1), timeMs);
         finish(oms.get(group - 1));
     }
 

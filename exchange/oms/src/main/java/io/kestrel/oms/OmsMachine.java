@@ -18,6 +18,7 @@ import io.kestrel.oms.output.TradeDates;
 import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.sessions.Leases;
 import io.kestrel.oms.sessions.Logins;
+import io.kestrel.oms.tables.LoggedTick;
 import io.kestrel.oms.tables.Occupancy;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.VenueTable;
@@ -168,9 +169,8 @@ public final class OmsMachine implements Machine {
         return state.sent.waiting(matchingGroup);
     }
 
-    /** How many it has acknowledged. */
-    public long lastAcknowledged(int matchingGroup) {
-        return state.sent.lastAnswered(matchingGroup);
+    public LoggedTick tick() {
+        return state.tick;
     }
 
     public boolean closingAwaitsReader() {
@@ -185,7 +185,7 @@ public final class OmsMachine implements Machine {
         return matching.datesOf(matchingGroup);
     }
 
-    /** The most that has been added to any deadline that a matching group has yet to acknowledge, or will be to the next. */
+    /** The most that rules before the seventh have added to any deadline that a matching group has yet to acknowledge, or will to the next. */
     public long deadlinesAheadMs(int matchingGroup) {
         return matching.deadlinesAheadMs(matchingGroup);
     }
@@ -338,11 +338,12 @@ public final class OmsMachine implements Machine {
     }
 
     @Override
-    public void onSubmit(DirectBuffer batch, long timeMs) {
+    public void onSubmit(LogCommand.Submit submit, long timeMs) {
+        state.tick.onBatch(timeMs, submit.tickMs(), submit.term());
         leases.onTime(timeMs);
         record.onTime(timeMs);
-        record.writer.onBatch(timeMs);
-        dispatcher.onBatch(batch, timeMs);
+        record.writer.onBatch(timeMs, state.tick.batchMs());
+        dispatcher.onBatch(submit.batch(), timeMs);
         record.noteEnd();
     }
 

@@ -43,6 +43,10 @@ public final class TestOms {
     public final int group;
     public OmsMachine machine;
     public long timeMs = 1_000_000;
+
+    /** With none, deadlines go by the date. */
+    public long tickMs;
+
     /** How far {@link #timeMs} is behind the clocks of the other groups. */
     public long behindMs;
     /** How often the last input paused. */
@@ -105,8 +109,9 @@ public final class TestOms {
         Writer batch = new Writer();
         items.accept(batch);
         long now = timeMs;
-        input(new Foreseeable<>(new LogCommand.Submit(batch.view()), to -> {
-            to.onSubmit(batch.view(), now);
+        var submit = new LogCommand.Submit(batch.view(), tickMs, 1);
+        input(new Foreseeable<>(submit, to -> {
+            to.onSubmit(submit, now);
             return true;
         }));
     }

@@ -55,7 +55,8 @@ class PreviousReleaseOnKafkaTest {
                             .isEqualTo(leader.endsWith("-b"));
                 }
                 local.ok("restart gateway-2 ledger-2 ledger-3 feed-1");
-                for (String group : groups) {
+                // Order management's rules wait for matching.
+                for (String group : List.of("matching-1", "oms-1")) {
                     local.ok("restart " + group + "-b");
                     local.ok("restart " + group + "-c");
                     awaitNewestRules(local, group);

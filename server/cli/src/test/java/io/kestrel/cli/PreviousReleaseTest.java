@@ -73,9 +73,9 @@ class PreviousReleaseTest {
                 assertThat(lateOrderAt(local, "gateway-1")).isEqualTo(Outcome.EXPIRED);
                 assertThat(lateOrderAt(local, "gateway-2")).isEqualTo(Outcome.EXPIRED);
 
-                // Each group starts its new rules without waiting for the others.
+                // Order management waits for matching, and neither for the bus.
                 local.ok("restart gateway-2 ledger-2 ledger-3 feed-1");
-                for (String group : GROUPS) {
+                for (String group : List.of("matching-1", "oms-1", "bus-1")) {
                     local.ok("restart " + group + "-b " + group + "-c");
                     if (!group.equals("bus-1")) {
                         awaitNewestRules(local, group);

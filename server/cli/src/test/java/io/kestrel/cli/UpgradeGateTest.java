@@ -86,6 +86,25 @@ class UpgradeGateTest {
         }
     }
 
+    /** Matching of 0.6.0 would judge deadlines by its date, although they go by the tick. */
+    @Test
+    void orderManagementWaitsForMatching(@TempDir Path dir) throws IOException {
+        PreviousRelease old = new PreviousRelease("0.6.0");
+        try (TestCluster local = new TestCluster(dir)) {
+            Upgrades.create(old, local, " --replicas 1");
+            for (String node : List.of("gateway-1", "gateway-2", "ledger-1", "feed-1", "oms-1-a")) {
+                local.ok("stop " + node);
+                local.ok("start " + node);
+            }
+            awaitLogged(local, "oms-1-a", "of the rules waits for matching-1-a\n");
+            local.run("rules oms-1 --start " + Release.RULES).failedWith(1, "waits for matching-1-a");
+
+            local.ok("stop matching-1-a");
+            local.ok("start matching-1-a");
+            awaitNewestRules(local, "oms-1");
+        }
+    }
+
     private static void awaitWaitingFor(TestCluster local, String nodes, int started) throws IOException {
         String waiting = "version " + Release.RULES + " of the rules waits for " + nodes;
         for (String group : GROUPS) {

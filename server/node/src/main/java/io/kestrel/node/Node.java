@@ -345,7 +345,7 @@ public final class Node {
     /** Passes each client's message to the program, or else to the common part that it is for. */
     private final class Dispatch implements NodePort.Listener {
         @Override
-        public void onMessage(CallerSession session, NodeMessage message, long arrivedNs) {
+        public void onMessage(CallerSession session, NodeMessage message) {
             lead.notice();
             if (program.intercept(session, message)) {
                 return;
@@ -389,9 +389,6 @@ public final class Node {
                 feeds.onGetEnd(session, question, revocations);
             } else if (message instanceof NodeMessage.Watch watch) {
                 detour.onWatch(session.link.identity(), watch.stranded());
-                if (watch.steadyMs() != 0) {
-                    session.transit.onReading(watch.steadyMs(), arrivedNs);
-                }
                 lateCopies.onWatch(session);
                 lead.onWatch(session);
             } else if (message instanceof NodeMessage.Vouch request) {

@@ -32,9 +32,9 @@ public final class RuleVersions {
         this.group = group;
     }
 
-    /** The nodes besides replicas that have not said that they know this version. */
+    /** The nodes outside the group that have not said that they know this version. */
     public List<String> readersLacking(int version) {
-        return cluster.config().readersOfGroups().stream()
+        return cluster.config().readersOf(group).stream()
                 .filter(reader -> !knows(reader, version))
                 .map(NodeConfig::name)
                 .toList();

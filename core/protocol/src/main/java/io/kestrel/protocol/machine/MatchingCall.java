@@ -27,7 +27,7 @@ public sealed interface MatchingCall {
     @Tag(125)
     record CanDoWithout(LostExchange.Span span) implements MatchingCall {}
 
-    /** This order-management group takes the log's time for later than it is, or else for earlier. Only under the sixth rules. */
+    /** This order-management group takes the log's time for later than it is, or else for earlier. Only a leader of 0.6.0 logs it. */
     @Tag(126)
     record TellTime(int omsGroup, boolean overestimated) implements MatchingCall {}
 

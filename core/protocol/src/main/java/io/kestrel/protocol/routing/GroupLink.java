@@ -180,6 +180,11 @@ public final class GroupLink {
         return 2 * refusing > standbys.size() ? describe() : "";
     }
 
+    /** Closes the link to the leader, so that nothing that was sent on it is answered. */
+    public void redialLeader() {
+        follow(null);
+    }
+
     public void close() {
         standbys.forEach(standby -> standby.dialer.stop());
         leader = null;

@@ -70,8 +70,8 @@ public final class GroupClock {
         peers.tell(name, new PeerMessage.AskTime(nowMs()));
     }
 
-    PeerMessage.Time answer(PeerMessage.AskTime ask) {
-        return new PeerMessage.Time(ask.askedMs(), platform.epochMillis(), date.at(nowMs()));
+    PeerMessage.Time answer(PeerMessage.AskTime ask, PeerMessage.Tick tick) {
+        return new PeerMessage.Time(ask.askedMs(), platform.epochMillis(), date.at(nowMs()), tick);
     }
 
     void onTime(String from, PeerMessage.Time time) {

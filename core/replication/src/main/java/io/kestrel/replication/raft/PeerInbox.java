@@ -24,6 +24,7 @@ public final class PeerInbox {
     private final Agreement agreement;
     private final SecondOpinions opinions;
     private final GroupClock clock;
+    private final GroupTick tick;
     private final Turns turns;
     private final Installer installer;
     private final Roles roles;
@@ -38,6 +39,7 @@ public final class PeerInbox {
             Agreement agreement,
             SecondOpinions opinions,
             GroupClock clock,
+            GroupTick tick,
             Turns turns,
             Installer installer,
             Voter voter,
@@ -48,6 +50,7 @@ public final class PeerInbox {
         this.agreement = agreement;
         this.opinions = opinions;
         this.clock = clock;
+        this.tick = tick;
         this.turns = turns;
         this.installer = installer;
         this.roles = roles;
@@ -151,9 +154,11 @@ public final class PeerInbox {
                 peers.reply(link, new PeerMessage.Ping(true));
             }
         } else if (message instanceof PeerMessage.AskTime ask) {
-            peers.reply(link, clock.answer(ask));
+            peers.reply(link, clock.answer(ask, tick.answer()));
+            tick.onAsked(from, ask);
         } else if (message instanceof PeerMessage.Time time) {
             clock.onTime(from, time);
+            tick.onAnswer(time.tick(), time.askedMs());
         } else if (message instanceof PeerMessage.StillLeading still) {
             if (still.term() == history.term() && still.isReply() && roles.current() instanceof Follower follower) {
                 follower.onStillLeading();

@@ -246,10 +246,26 @@ public sealed interface PeerMessage {
 
     /** Asks for a member's wall clock. {@code askedMs} is by the asker's own count, and comes back in the answer. */
     @Tag(19)
-    record AskTime(long askedMs) implements PeerMessage {}
+    record AskTime(long askedMs, @Since(7) long tickTerm) implements PeerMessage {
+        public AskTime(long askedMs) {
+            this(askedMs, 0);
+        }
+    }
 
     @Tag(20)
-    record Time(long askedMs, long epochMillis, @Since(7) Date date) implements PeerMessage {}
+    record Time(
+            long askedMs,
+            long epochMillis,
+            @Since(7) Date date,
+            @Since(7) Tick tick) implements PeerMessage {}
+
+    /**
+     * The most that a leader's tick can show. See {@link GroupTick}.
+     *
+     * @param term that leader's, or zero if the member knows of none
+     * @param isOwn whether the member was that leader
+     */
+    record Tick(long term, boolean isOwn, long mostMs) {}
 
     /**
      * A member's copy of its group's date. See {@link KeptDate}.

@@ -48,6 +48,7 @@ public final class Replica implements Leadership {
 
     private final ReplicaSettings settings;
     private final StateMachine machine;
+    private final GroupTick tick;
     private final Store store;
     private final Log log;
     private final Snapshots snapshots;
@@ -90,6 +91,7 @@ public final class Replica implements Leadership {
         compactor = new Compactor(platform, settings, history, applier, agreement, turns);
         installer = new Installer(platform, history, peers, applier, compactor);
         clock = new GroupClock(platform, settings, history, peers, applier, pad);
+        tick = new GroupTick(platform, settings.groupStamp(), peers, pad);
         candidacy = new Candidacy(platform, settings, history, applier, installer);
         Absentees absentees = new Absentees(platform, settings, history, key);
         roles = new Roles(
@@ -97,7 +99,8 @@ public final class Replica implements Leadership {
         handovers = new Handovers(platform, settings, history, peers, candidacy, roles);
         Voter voter = new Voter(platform, settings, history, peers, candidacy, roles);
         opinions = new SecondOpinions(machine, history, peers, applier, agreement);
-        inbox = new PeerInbox(settings, history, peers, agreement, opinions, clock, turns, installer, voter, roles);
+        inbox = new PeerInbox(
+                settings, history, peers, agreement, opinions, clock, tick, turns, installer, voter, roles);
         lastCycleNs = platform.nanoTime();
         nextReviewNs = lastCycleNs;
         store.agent.setErrand(this::runErrand);
@@ -317,6 +320,10 @@ public final class Replica implements Leadership {
 
     public GroupClock clock() {
         return clock;
+    }
+
+    public GroupTick tick() {
+        return tick;
     }
 
     public Handovers handovers() {

@@ -61,7 +61,7 @@ final class Interpreter {
         String stream = "";
         List<Applied.End> ends = List.of();
         if (command instanceof LogCommand.Submit submit) {
-            machine.onSubmit(submit.batch(), timeMs);
+            machine.onSubmit(submit, timeMs);
             ends = outputs.ends();
         } else if (command instanceof LogCommand.Append append) {
             stream = append.stream();

@@ -52,8 +52,6 @@ public final class Proposer implements MachineAdapter.Observer {
 
     private long leadChanges;
     private long appliedTimeMs;
-    private long toldTerm;
-    private long toldTimeMs;
     private long toldNs;
 
     public Proposer(Platform platform, Supplier<Leadership> replica, long ringBytes) {
@@ -143,13 +141,6 @@ public final class Proposer implements MachineAdapter.Observer {
         return heldUp && nowNs - toldNs > STALL_NS;
     }
 
-    /** The log's time has come at least this far, going by this leader's latest applied command. Zero before the first of its term. */
-    public long leastTimeMs() {
-        return told == null || toldTerm != replica.get().term()
-                ? 0
-                : toldTimeMs + (platform.nanoTime() - told.arrivedNs) / 1_000_000 - 1;
-    }
-
     /** How many commands are proposed and not yet applied. */
     public int waiting() {
         return waiters.size();
@@ -170,8 +161,6 @@ public final class Proposer implements MachineAdapter.Observer {
         }
         if (!waiters.isEmpty() && waiters.getFirst().index == applied.index()) {
             told = waiters.removeFirst();
-            toldTerm = replica.get().term();
-            toldTimeMs = applied.timeMs();
             toldNs = platform.nanoTime();
             told.done.accept(applied);
         }

@@ -2,6 +2,7 @@ package io.kestrel.gateway.session;
 
 import io.kestrel.client.Timers;
 import io.kestrel.gateway.session.listing.Listings;
+import io.kestrel.gateway.session.submit.LogClock;
 import io.kestrel.gateway.session.submit.TraderClock;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.CloseCause;
@@ -160,13 +161,16 @@ public abstract sealed class BaseSession permits Session, RangeSession {
         port.onFault(fault);
     }
 
-    /** Moves a request's deadline from the clock that the logon named, if it named one, to a group's. */
+    /** Moves a request's deadline to a group's time, from the clock that the logon named or else from Unix time. */
     final void toLogTime(Request request, OmsGroup group) {
-        if (clock != null) {
+        LogClock groups = group.submitter.clock;
+        if (clock == null) {
+            request.deadlineMs = groups.deadlineAt(request.deadlineMs);
+        } else {
             // The present cancels out, so a recent reading will do.
             long nowNs = sessions.polledNs();
             long leftMs = clock.millisUntil(Math.min(request.deadlineMs, Request.LATEST_MS), nowNs);
-            request.deadlineMs = Math.max(1, Math.min(group.submitter.clock.timeAt(nowNs) + leftMs, Request.LATEST_MS));
+            request.deadlineMs = groups.deadlineAfter(nowNs, leftMs);
         }
     }
 

@@ -55,7 +55,7 @@ final class OmsGroup {
                 config.tuning().logSegmentBytes(),
                 config.gatewayAddresses().size() / config.groups("oms"));
         this.feed = new ReportFeed(platform, this, source);
-        submitter.onNewEra(feed::onNewEra);
+        submitter.onStartingOver(feed::abandonIfFollowing);
         this.catchUp = new CatchUp(platform, feed, source);
         this.ledNs = platform.nanoTime();
         this.lease = new Lease(platform.random().nextLong(), submitter, this::call, ledNs);

@@ -154,10 +154,10 @@ final class ReportFeed implements Reading.Sink {
         closeAll(cause);
     }
 
-    /** Sessions that wait for the stream's end have had nothing from the old era, and may stay. */
-    void onNewEra() {
+    /** Sessions that wait for the stream's end have sent nothing and been sent nothing, and may stay. */
+    void abandonIfFollowing(String cause) {
         if (state == State.FOLLOWING) {
-            abandon("order management has had a forced admission");
+            abandon(cause);
         }
     }
 

@@ -119,7 +119,7 @@ public final class Session extends BaseSession {
 
     /** Whether order management can read an order's options, expiry and stop price. */
     public boolean takesTerms() {
-        return takesDeadlines();
+        return knowsTime();
     }
 
     /** Whether its key may have been revoked before the reports that it has yet to be sent. */
@@ -165,9 +165,9 @@ public final class Session extends BaseSession {
         return requireNonNull(group).listings;
     }
 
-    /** The log's time this long after a moment of the loop's clock. None while order management takes no deadlines. */
+    /** The log's time this long after a moment of the loop's clock. */
     public Deadline deadlineAfter(long sinceNs, long millis) {
-        return takesDeadlines() ? requireNonNull(group).submitter.clock.deadlineAfter(sinceNs, millis) : Deadline.NONE;
+        return requireNonNull(group).submitter.clock.storedDeadlineAfter(sinceNs, millis);
     }
 
     /** For a request that an earlier session has stored: its deadline by the log's present time. */
@@ -175,19 +175,13 @@ public final class Session extends BaseSession {
         return requireNonNull(group).submitter.clock.carryOver(stored, sessions.platform.nanoTime());
     }
 
-    /** A deadline that the port has held must be moved back by as much as this has grown meanwhile. */
-    public long steppedBackMs() {
-        return group == null ? 0 : group.submitter.clock.steppedBackMs();
-    }
-
-    /** Rules go back only with a restore, which ends the session. */
-    private boolean takesDeadlines() {
+    private boolean knowsTime() {
         return group != null && group.submitter.clock.wasToldSince(loginReign);
     }
 
     @Override
     public void submitByOwnClock(Request request) {
-        if (request.deadlineMs != 0 && takesDeadlines()) {
+        if (request.deadlineMs != 0 && knowsTime()) {
             toLogTime(request, requireNonNull(group));
         }
         submit(request);
@@ -198,17 +192,11 @@ public final class Session extends BaseSession {
         if (closed) {
             return;
         }
-        if (request.deadlineMs != 0 && !takesDeadlines()) {
-            request.deadlineMs = 0;
-        }
         sessions.traffic.onRequest(this, request.number);
         if (!loggedOn) {
             close(CloseCause.MALFORMED, "a request came before the logon was answered");
         } else if (watch != null) {
             close(CloseCause.NOT_ALLOWED, "a watch key cannot trade");
-        } else if (((request.options | request.expiryMs | request.stopPrice) != 0 || !request.clientOrderId.isEmpty())
-                && !takesTerms()) {
-            close(CloseCause.UNAVAILABLE, "order management takes no such order before it is upgraded");
         } else if (request.account != account) {
             close(CloseCause.NOT_ALLOWED, "the key trades as account " + account + ", not " + request.account);
         } else if (request.number > lastRequest + 1) {
@@ -549,18 +537,12 @@ public final class Session extends BaseSession {
         answerLogon(new TraderMessage.LoggedOn(lastRequest, latest.lastReport(), fromId), asked);
     }
 
-    /**
-     * A follower's report of the login can come before the leader's confirmation. Only that tells the log's time, or that its rules
-     * know no deadlines, so the answer waits for it.
-     */
+    /** A follower's report of the login can come before the leader's confirmation. Only that tells the log's time, so the answer waits for it. */
     private void answerLogon(TraderMessage.LoggedOn answer, ReportCursor asked) {
-        Submitter submitter = requireNonNull(group).submitter;
-        long submittedBytes = submitter.everSubmittedBytes();
-        Runnable answerOnceConfirmed = () ->
-                when(() -> watches() || takesDeadlines() || submitter.everConfirmedBytes() >= submittedBytes, () -> {
-                    loggedOn = true;
-                    port.onLoggedOn(answer, asked);
-                });
+        Runnable answerOnceConfirmed = () -> when(() -> watches() || knowsTime(), () -> {
+            loggedOn = true;
+            port.onLoggedOn(answer, asked);
+        });
         if (logon.takeOver() && !watches()) {
             later(SPREAD_NS, answerOnceConfirmed);
         } else {

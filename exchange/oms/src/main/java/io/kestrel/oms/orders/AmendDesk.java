@@ -85,7 +85,7 @@ final class AmendDesk {
         if (RequestDesk.isCancelOnly(state.venue, request.instrument, group)) {
             return Outcome.CANCEL_ONLY;
         }
-        if (request.isLateAt(timeMs)) {
+        if (request.isLateAt(state.tick.batchMs())) {
             return Outcome.EXPIRED;
         }
         if (account.isStopped()) {

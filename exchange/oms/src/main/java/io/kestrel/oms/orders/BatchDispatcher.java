@@ -5,6 +5,7 @@ import io.kestrel.oms.prefetch.RequestRun;
 import io.kestrel.oms.prefetch.Runs;
 import io.kestrel.oms.sessions.Logins;
 import io.kestrel.oms.tables.Holdings;
+import io.kestrel.oms.tables.LoggedTick;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OpenOrders;
 import io.kestrel.oms.tables.VenueTable;
@@ -18,6 +19,7 @@ public final class BatchDispatcher {
     public static final int SLICE_ORDERS = 5_000;
 
     private final VenueTable venue;
+    private final LoggedTick tick;
     private final OpenOrders orders;
     private final Holdings holdings;
     private final RequestDesk desk;
@@ -32,13 +34,14 @@ public final class BatchDispatcher {
 
     public BatchDispatcher(OmsState state, RequestDesk desk, Logins sessions) {
         venue = state.venue;
+        tick = state.tick;
         orders = state.orders;
         holdings = state.holdings;
         this.desk = desk;
         late = new LateRun(desk);
         this.sessions = sessions;
         lookahead = new RequestLookahead(state);
-        runs = new Runs<>(state, () -> new RequestRun(venue, () -> batchTimeMs), lookahead::run);
+        runs = new Runs<>(state, () -> new RequestRun(venue, tick::batchMs), lookahead::run);
     }
 
     public void foresee(DirectBuffer items) {
@@ -49,7 +52,7 @@ public final class BatchDispatcher {
         batch.copy(items);
         position = 0;
         batchTimeMs = timeMs;
-        lookahead.recentTimeMs = timeMs;
+        lookahead.recentTimeMs = tick.batchMs();
         resume();
     }
 
@@ -71,8 +74,9 @@ public final class BatchDispatcher {
             if (run.otherItem < run.end) {
                 onOtherItem(run.otherItem);
             }
-            position =
-                    run.endsLate ? late.applyAfter(run.requests[run.count - 1], batch, run.end, batchTimeMs) : run.end;
+            position = run.endsLate
+                    ? late.applyAfter(run.requests[run.count - 1], batch, run.end, batchTimeMs, tick.batchMs())
+                    : run.end;
         }
         if (orders.count() != ordersBefore) {
             holdings.raiseVersion();

@@ -21,12 +21,12 @@ public final class LateRun {
         this.desk = desk;
     }
 
-    public static boolean takes(Incoming request, long timeMs) {
-        return request.isLateAt(timeMs) && request.action() <= Incoming.CANCEL;
+    public static boolean takes(Incoming request, long tickMs) {
+        return request.isLateAt(tickMs) && request.action() <= Incoming.CANCEL;
     }
 
     /** Applies the requests from a position on that go on from {@code last}, and returns where they end. */
-    int applyAfter(Incoming last, PaddedCopy batch, int position, long timeMs) {
+    int applyAfter(Incoming last, PaddedCopy batch, int position, long timeMs, long tickMs) {
         byte[] bytes = batch.bytes();
         int at = position;
         int count;
@@ -37,7 +37,7 @@ public final class LateRun {
                 if (end > batch.length()
                         || !request.readItem(bytes, at + 1, end, Request.HAS_DEADLINE)
                         || request.account != last.account
-                        || !takes(request, timeMs)) {
+                        || !takes(request, tickMs)) {
                     break;
                 }
                 request.slot = last.slot;

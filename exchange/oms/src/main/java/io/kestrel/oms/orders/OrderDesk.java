@@ -5,6 +5,7 @@ import io.kestrel.oms.tables.AccountCursor;
 import io.kestrel.oms.tables.Capacities;
 import io.kestrel.oms.tables.Holdings;
 import io.kestrel.oms.tables.Limits;
+import io.kestrel.oms.tables.LoggedTick;
 import io.kestrel.oms.tables.MarketSettings;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OpenOrders;
@@ -19,6 +20,7 @@ final class OrderDesk {
     private static final int FIRST_RULES_ORDERS = 50_000_000;
 
     private final VenueTable venue;
+    private final LoggedTick tick;
     private final Limits limits;
     private final MarketSettings markets;
     private final Capacities capacities;
@@ -30,6 +32,7 @@ final class OrderDesk {
 
     OrderDesk(OmsState state, OrderCursor order) {
         venue = state.venue;
+        tick = state.tick;
         limits = state.limits;
         markets = state.markets;
         capacities = state.capacities;
@@ -41,7 +44,7 @@ final class OrderDesk {
     }
 
     Outcome enter(Incoming request, int group, long timeMs) {
-        if (request.isLateAt(timeMs)) {
+        if (request.isLateAt(tick.batchMs())) {
             return Outcome.EXPIRED;
         }
         if (account.isStopped()) {

@@ -3,12 +3,15 @@ package io.kestrel.oms.output;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.SentRequests;
 import io.kestrel.oms.tables.VenueTable;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.LongArray;
 
 /**
- * How far each matching group's log time is ahead of this group's, so that a deadline means the same moment to both. Matching
+ * Only for the fifth and sixth rules, under which each group judged deadlines by its own date.
+ *
+ * <p>How far each matching group's log time is ahead of this group's, so that a deadline means the same moment to both. Matching
  * commits a request after it was sent and before its receipt is committed here. An estimate moves only when that contradicts it,
  * so it stays at zero between healthy clocks, however long a request or a receipt takes. From the sixth rules on it then takes the
  * least value that is possible, which can only shorten deadlines. That is too low by as long as the receipt took, so a slow one is
@@ -59,11 +62,14 @@ final class MatchingClocks {
     /** Call it before the request is sent. */
     long translate(int group, long deadlineMs, long ownMs) {
         markIfQuiet(group, ownMs);
-        return Math.max(1, Math.min(deadlineMs, Request.LATEST_MS) + aheadMs.get(group));
+        return Math.max(1, Math.min(deadlineMs, Request.LATEST_MS) + (isRetired() ? 0 : aheadMs.get(group)));
     }
 
     /** Call it before the receipt's requests are answered. */
     void onReceipt(int group, int count, long theirMs, long ownMs) {
+        if (isRetired()) {
+            return;
+        }
         long estimateMs = aheadMs.get(group);
         boolean passesMark = sent.lastAnswered(group) + count > markedPlaces.get(group);
         boolean quick =
@@ -90,13 +96,13 @@ final class MatchingClocks {
     }
 
     void doubt(int group) {
-        if (venue.hasRules6()) {
+        if (venue.hasRules6() && !isRetired()) {
             doubts.set(group, Math.max(1, doubts.get(group)));
         }
     }
 
     boolean needsQuestion(int group) {
-        return doubts.get(group) != 0 && sent.waiting(group) == 0;
+        return !isRetired() && doubts.get(group) != 0 && sent.waiting(group) == 0;
     }
 
     /** Call it before the question is sent. */
@@ -105,9 +111,13 @@ final class MatchingClocks {
         doubts.add(group, Long.signum(doubts.get(group)));
     }
 
+    private boolean isRetired() {
+        return venue.has(Feature.DEADLINES_BY_TICK);
+    }
+
     /** In a quiet market the last receipt may be hours old, and would then contradict nothing. */
     private void markIfQuiet(int group, long ownMs) {
-        if (venue.hasRules6() && sent.waiting(group) == 0) {
+        if (venue.hasRules6() && !isRetired() && sent.waiting(group) == 0) {
             markedPlaces.set(group, sent.lastAnswered(group));
             markedMs.set(group, ownMs);
         }

@@ -33,6 +33,7 @@ public final class RecordWriter {
     private final LongArray matchedMs;
 
     private long batchTimeMs;
+    private long batchTickMs;
     private boolean timeIsDue;
 
     RecordWriter(OmsState state, Outbox outbox) {
@@ -59,7 +60,8 @@ public final class RecordWriter {
     }
 
     /** Its time is written with its first request, if it has one. */
-    public void onBatch(long timeMs) {
+    public void onBatch(long timeMs, long tickMs) {
+        batchTickMs = tickMs;
         batchTimeMs = timeMs;
         timeIsDue = true;
     }
@@ -71,7 +73,10 @@ public final class RecordWriter {
         }
         if (timeIsDue) {
             timeIsDue = false;
-            outbox.begin().u8(Recorded.TIME).varint(batchTimeMs);
+            Writer time = outbox.begin().u8(Recorded.TIME).varint(batchTimeMs);
+            if (batchTickMs != batchTimeMs) {
+                time.varint(batchTickMs);
+            }
             outbox.end();
         }
         Writer out = outbox.begin().u8(outcome.ordinal());

@@ -60,6 +60,7 @@ public final class OmsState {
     public final RecordList<OmsReply.LostResults> lostResults =
             new RecordList<>(sinceRules6, OmsReply.LostResults.class);
     public final RestoredAccounts restored = new RestoredAccounts(sinceRules6, accounts);
+    public final LoggedTick tick = new LoggedTick(sinceRules7, venue);
 
     /** How many groups the built-in bus has, for commands to compare their file with. Zero until a leader has said. */
     public final LongArray busGroups = sinceRules4.array(1);

@@ -153,7 +153,40 @@ class DeadlinesTest {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 60_000, -60_000})
+    void onlyTheTickJudgesInEitherGroup(long aheadMs) {
+        TradingDesk desk = desk(1);
+        oms.tickMs = oms.timeMs + aheadMs;
+
+        desk.send(by(oms.tickMs - 1, desk.order(1, true, 10, 1)));
+        long timely = desk.send(by(oms.tickMs, desk.order(1, true, 10, 1)));
+        matchAfter(0, 120_000);
+        desk.send(by(oms.tickMs, desk.order(1, true, 10, 1)));
+        oms.tickMs++;
+        matchAfter(0, -120_000);
+
+        assertThat(desk.refusals()).containsExactly(Outcome.EXPIRED);
+        assertThat(desk.openOrders()).containsExactly(timely);
+        assertThat(oms.machine.tick().lastMs()).isEqualTo(oms.tickMs - 1);
+    }
+
+    @Test
+    void theSixthRulesPassOverATick() {
+        startOverUnderRules(6);
+        TradingDesk desk = desk(1);
+        oms.tickMs = oms.timeMs - 60_000;
+
+        desk.send(by(oms.timeMs - 1, desk.order(1, true, 10, 1)));
+        desk.send(by(oms.timeMs, desk.order(1, true, 10, 1)));
+        matchAfter(100, 0);
+
+        assertThat(desk.refusals()).containsExactly(Outcome.EXPIRED);
+        assertThat(desk.openOrders()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60_000, -60_000})
     void aDeadlineMeansTheSameMomentWhereMatchingsClocksDiffer(long aheadMs) {
+        startOverUnderRules(6);
         TradingDesk desk = desk(1);
         for (int learning = 0; learning < 2; learning++) {
             desk.buy(1, 1, 1);
@@ -170,6 +203,7 @@ class DeadlinesTest {
 
     @Test
     void anOrderThatIsOnItsWayWhenTheEstimateFallsIsStillHeldToTheOldOne() {
+        startOverUnderRules(6);
         TradingDesk desk = desk(1);
         desk.send(by(oms.timeMs + LIFE_MS, desk.order(1, true, 10, 1)));
         oms.timeMs -= 60_000;
@@ -185,8 +219,7 @@ class DeadlinesTest {
 
     @Test
     void theSixthRulesRefuseAnOrderWhoseDeadlineMatchingMightNotRead() {
-        exchange = Exchange.underRules(4, 1, 1, 2);
-        oms = exchange.groups.get(0);
+        startOverUnderRules(4);
         oms.startRules(6);
         TradingDesk desk = desk(1);
 
@@ -197,8 +230,7 @@ class DeadlinesTest {
 
     @Test
     void aMatchingGroupUnderOlderRulesGetsNoPrefix() {
-        exchange = Exchange.underRules(4, 1, 1, 2);
-        oms = exchange.groups.get(0);
+        startOverUnderRules(4);
         oms.startRules(5);
         TradingDesk desk = desk(1);
 
@@ -217,8 +249,7 @@ class DeadlinesTest {
         cheap.makerRate = -1;
         current.send(cheap);
         TestOms newer = oms;
-        exchange = Exchange.underRules(4, 1, 1, 2);
-        oms = exchange.groups.get(0);
+        startOverUnderRules(4);
         TradingDesk old = desk(1);
         old.send(by(oms.timeMs, old.order(1, true, 10, 1)));
 
@@ -226,6 +257,11 @@ class DeadlinesTest {
             assertThat(each.venue().skippedItems()).isEqualTo(1);
             assertThat(each.openOrders(1, 0)).isEmpty();
         }
+    }
+
+    private void startOverUnderRules(int version) {
+        exchange = Exchange.underRules(version, 1, 1, 2);
+        oms = exchange.groups.get(0);
     }
 
     private void matchAfter(long delayMs, long aheadMs) {

@@ -26,6 +26,7 @@ public final class RulesSurvey {
     private final MachineAdapter adapter;
     private final Proposer proposer;
     private final Survey survey;
+    private final String group;
 
     /** Only this round's answers count, since a member may have gone back to its old release. */
     private final Map<Member, Integer> known = new HashMap<>();
@@ -36,15 +37,16 @@ public final class RulesSurvey {
 
     public RulesSurvey(CommonParts node) {
         platform = node.platform();
+        group = node.group();
         replica = node.replica();
         adapter = node.adapter();
         proposer = node.proposer();
         survey = new Survey(platform, node.key());
-        readers = node.config().readersOfGroups();
+        readers = node.config().readersOf(group);
     }
 
     public void onGrowth(ClusterConfig grown) {
-        readers = grown.readersOfGroups();
+        readers = grown.readersOf(group);
     }
 
     /** This node starts no newer rules. */

@@ -6,7 +6,6 @@ import io.kestrel.node.common.Program;
 import io.kestrel.node.common.Upkeep;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.routes.Route;
-import io.kestrel.platform.Scope;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.buffer.MessageBuffer;
@@ -18,12 +17,10 @@ import org.agrona.DirectBuffer;
 public final class MatchingProgram implements Program {
     private final CommonParts node;
     private final SilenceWatch silences;
-    private final TimeWatch times;
     private final RoomWatch room;
 
     public MatchingProgram(CommonParts node) {
         this.node = node;
-        times = new TimeWatch(node);
         room = new RoomWatch(node);
         silences = new SilenceWatch(node.group(), node.replica(), node.proposer());
     }
@@ -47,9 +44,6 @@ public final class MatchingProgram implements Program {
     public boolean intercept(CallerSession session, NodeMessage message) {
         if (message instanceof NodeMessage.Append append) {
             silences.onHeard(session, append.stream());
-            if (append.block().count() == 0 && append.leastTimeMs() > 0 && session.scope() == Scope.NODE) {
-                times.onPresumed(append.stream(), append.leastTimeMs());
-            }
         } else if (message instanceof NodeMessage.Fence fence) {
             silences.onHeard(session, fence.stream());
         } else if (message instanceof NodeMessage.GoOnFrom given && concernsOnlyThisGroup(given)) {
@@ -86,7 +80,6 @@ public final class MatchingProgram implements Program {
     @Override
     public void onLeadChanged() {
         silences.onLeadChanged();
-        times.onLeadChanged();
         room.onLeadChanged();
     }
 
@@ -101,7 +94,6 @@ public final class MatchingProgram implements Program {
         room.poll(matching, nowNs, leading);
         if (leading) {
             silences.poll(matching, nowNs);
-            times.poll(matching, nowNs);
         }
     }
 }

@@ -5,10 +5,8 @@ import io.kestrel.node.port.Confirmations;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.StepBack;
 import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Leadership;
-import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.apply.Applied;
 import io.kestrel.stream.apply.Proposer;
 import java.util.ArrayDeque;
@@ -37,14 +35,14 @@ final class Batches {
      */
     private static final int MOST_UNAPPLIED_BYTES = NodeMessage.Subscribe.WINDOW_BYTES / 2;
 
-    private record Part(CallerSession gateway, int bytes, long timeMs, long readNs) {}
+    private record Part(CallerSession gateway, int bytes) {}
 
     private final Platform platform;
     private final Leadership replica;
     private final Proposer proposer;
     private final InputControl input;
     private final Confirmations confirmations;
-    private final StepsBack steps;
+    private final DeadlineClock clock;
     /** Gateways with batches that wait for room, which take turns. */
     private final Deque<CallerSession> waiting = new ArrayDeque<>();
 
@@ -59,13 +57,13 @@ final class Batches {
             Proposer proposer,
             InputControl input,
             Confirmations confirmations,
-            StepsBack steps) {
+            DeadlineClock clock) {
         this.platform = platform;
         this.replica = replica;
         this.proposer = proposer;
         this.input = input;
         this.confirmations = confirmations;
-        this.steps = steps;
+        this.clock = clock;
     }
 
     void onSubmit(CallerSession gateway, NodeMessage.Submit submit) {
@@ -75,17 +73,20 @@ final class Batches {
             gateway.link.close();
             return;
         }
+        if (clock.isBehind(submit.timeMs())) {
+            gateway.send(new NodeMessage.TickIsBehind());
+            gateway.close();
+            return;
+        }
         DirectBuffer items = submit.batch();
         gateway.charge(items.capacity());
-        long nowNs = platform.nanoTime();
-        long timeMs = submit.timeMs() == 0 ? 0 : submit.timeMs() + gateway.transit.waitedMs(submit.steadyMs(), nowNs);
         if (waiting.isEmpty() && hasRoom()) {
-            pass(gateway, new CallerSession.Batch(items, timeMs, nowNs));
+            pass(gateway, items);
         } else {
             if (gateway.batches.isEmpty()) {
                 waiting.addLast(gateway);
             }
-            gateway.batches.addLast(new CallerSession.Batch(Writer.copyOf(items), timeMs, nowNs));
+            gateway.batches.addLast(Writer.copyOf(items));
         }
     }
 
@@ -138,33 +139,17 @@ final class Batches {
         if (parts.isEmpty()) {
             return;
         }
-        followStepBack();
         List<Part> proposed = parts;
         parts = new ArrayList<>();
-        proposer.propose(new LogCommand.Submit(entry.view()), applied -> onApplied(proposed, applied));
+        proposer.propose(clock.entryFor(entry.view()), applied -> onApplied(proposed, applied));
         entry.clear();
     }
 
-    /** A gateway learns of one only from a confirmation, and until then gives deadlines by the former time. */
-    private void followStepBack() {
-        long nowNs = platform.nanoTime();
-        long logMs = proposer.timeMs();
-        for (int i = 0, start = 0; i < parts.size(); i++) {
-            Part part = parts.get(i);
-            long aheadMs = part.timeMs + (nowNs - part.readNs) / 1_000_000 - logMs;
-            if (part.timeMs != 0 && aheadMs >= StepBack.LEAST_MS) {
-                StepBack.moveDeadlines(entry, start, start + part.bytes, aheadMs);
-            }
-            start += part.bytes;
-        }
-    }
-
-    private void pass(CallerSession gateway, CallerSession.Batch passed) {
-        DirectBuffer batch = passed.items();
+    private void pass(CallerSession gateway, DirectBuffer batch) {
         input.onPassed(batch.capacity());
         unappliedBytes += batch.capacity();
         entry.bytes(batch);
-        parts.add(new Part(gateway, batch.capacity(), passed.timeMs(), passed.readNs()));
+        parts.add(new Part(gateway, batch.capacity()));
         // An item that is cut short would run on into the next gateway's batch.
         if (entry.length() >= ENTRY_BYTES || Block.countIn(batch) < 0) {
             propose();
@@ -172,14 +157,10 @@ final class Batches {
     }
 
     private void onApplied(List<Part> proposed, Applied applied) {
-        long timeMs = input.takesDeadlines() ? applied.timeMs() : 0;
-        // Read first, or a pause between the two readings would pass for a step.
-        long nowNs = platform.nanoTime();
-        List<StepBack.Seen> seen = steps.seen(proposer.leastTimeMs(), nowNs);
         for (Part part : proposed) {
             unappliedBytes -= part.bytes;
             part.gateway.onAnswered(part.bytes);
-            confirmations.onSubmitted(part.gateway, part.bytes, timeMs, applied.index(), seen);
+            confirmations.onSubmitted(part.gateway, part.bytes, clock::confirmation);
         }
         for (Applied.End end : applied.ends()) {
             if (end.stream().startsWith("orders-")) {

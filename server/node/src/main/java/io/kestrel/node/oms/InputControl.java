@@ -47,7 +47,6 @@ final class InputControl {
     private long heldUntilNs;
     private List<Integer> matchingGroups = List.of();
     private boolean backlogged;
-    private boolean takesDeadlines;
 
     /** The bytes of batches that may still pass. It runs down only while the group's disks, or its requests stream, are full. */
     private long roomBytes = Long.MAX_VALUE;
@@ -85,11 +84,6 @@ final class InputControl {
                 && !replica.isLogFull();
     }
 
-    /** Whether the rules in force let a request have one. */
-    boolean takesDeadlines() {
-        return takesDeadlines;
-    }
-
     /** One stalled matching group must not stop the others, so it alone closes nothing. */
     private boolean isBacklogged(OmsMachine oms) {
         for (int i = 0; i < matchingGroups.size(); i++) {
@@ -103,9 +97,7 @@ final class InputControl {
     /** Call it whenever the machine is at rest. */
     void poll(OmsMachine oms, long nowNs) {
         backlogged = isBacklogged(oms);
-        takesDeadlines = takesDeadlines || oms.rules().started() >= 5;
         if (term != replica.term()) {
-            takesDeadlines = oms.rules().started() >= 5;
             term = replica.term();
             ledNs = nowNs;
             lastKnown.clear();

@@ -45,13 +45,11 @@ public final class OmsProgram implements Program {
     private final InputControl input;
     private final Batches batches;
     private final MemorySurvey memory;
-    private final DeadlineTimes deadlines;
+    private final DeadlineClock deadlines;
     private final HeldReplies replies;
     private final LedgerVotes<Recorded.Point> releases = new LedgerVotes<>();
 
     /** By matching group. Every turn walks it by index, since an iterator would be garbage. */
-    private final StepsBack steps = new StepsBack();
-
     private final List<ResultIntake> intakes = new ArrayList<>();
 
     private long recordedId;
@@ -63,7 +61,8 @@ public final class OmsProgram implements Program {
         number = Streams.source(node.group());
         Platform platform = node.platform();
         input = new InputControl(platform, node.group(), node.replica(), node.proposer(), node.pressures());
-        batches = new Batches(platform, node.replica(), node.proposer(), input, node.confirmations(), steps);
+        deadlines = new DeadlineClock(node);
+        batches = new Batches(platform, node.replica(), node.proposer(), input, node.confirmations(), deadlines);
         memory = new MemorySurvey(
                 platform,
                 node.group(),
@@ -72,7 +71,6 @@ public final class OmsProgram implements Program {
                 new Survey(platform, node.key()),
                 node.config());
         replies = new HeldReplies(node);
-        deadlines = new DeadlineTimes(node);
         // Gateways read reports from followers.
         node.replica().serveFromFollowers();
         addIntakes();
@@ -149,12 +147,8 @@ public final class OmsProgram implements Program {
         if (retention != null) {
             retention.poll(machine().hasBrokers(), nowNs);
         }
-        deadlines.poll(machine(), nowNs, leading);
-        steps.onApplied(
-                node.adapter().appliedIndex(),
-                node.proposer().appliedTimeMs(),
-                node.platform().nanoTime());
         if (leading) {
+            deadlines.poll(machine(), nowNs);
             input.poll(machine(), nowNs);
         }
     }
@@ -191,6 +185,11 @@ public final class OmsProgram implements Program {
     @Override
     public void releaseAnswers(long nowNs) {
         replies.poll(nowNs);
+    }
+
+    @Override
+    public void onLeadWon() {
+        deadlines.poll(machine(), node.platform().nanoTime());
     }
 
     @Override

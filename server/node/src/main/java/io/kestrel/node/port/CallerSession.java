@@ -42,17 +42,13 @@ public final class CallerSession {
 
     private record Waiting(DirectBuffer frame, Consumer<DirectBuffer> handler) {}
 
-    /** A gateway's items, whose deadlines go by a time that was {@code timeMs} at {@code readNs}. Zero stands for none. */
-    public record Batch(DirectBuffer items, long timeMs, long readNs) {}
-
     public final Link link;
-    public final Transit transit = new Transit();
     public final KeyShare share;
     public final List<Feed> feeds = new ArrayList<>();
     public final Map<Long, AccountFeed> accountFeeds = new LinkedHashMap<>();
 
     /** A gateway's batches that are waiting for room in the log. */
-    public final Deque<Batch> batches = new ArrayDeque<>();
+    public final Deque<DirectBuffer> batches = new ArrayDeque<>();
 
     long heardNs;
     boolean watching;

@@ -1,10 +1,10 @@
 package io.kestrel.node.port;
 
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.StepBack;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells senders what has been applied. That only opens their windows and lets them trim, so under load it is said in
@@ -19,21 +19,20 @@ public final class Confirmations {
     private static final class Owed {
         final Map<String, NodeMessage.Tail> tails = new LinkedHashMap<>();
         int submittedBytes;
-        long timeMs;
-        long index;
-        List<StepBack.Seen> steps = List.of();
+
+        @Nullable
+        IntFunction<NodeMessage.Submitted> submitted;
     }
 
     public Confirmations(long nowNs) {
         nextNs = nowNs;
     }
 
-    public void onSubmitted(CallerSession session, int bytes, long timeMs, long index, List<StepBack.Seen> steps) {
+    /** The function makes the message from the bytes in all. It is called at the sending, so that the time in it is fresh. */
+    public void onSubmitted(CallerSession session, int bytes, IntFunction<NodeMessage.Submitted> submitted) {
         Owed due = owedTo(session);
         due.submittedBytes += bytes;
-        due.timeMs = timeMs;
-        due.index = index;
-        due.steps = steps;
+        due.submitted = submitted;
     }
 
     public void onAppended(CallerSession session, NodeMessage.Tail tail) {
@@ -57,8 +56,8 @@ public final class Confirmations {
     }
 
     private static void send(CallerSession session, Owed owed) {
-        if (owed.submittedBytes > 0) {
-            session.send(new NodeMessage.Submitted(owed.submittedBytes, owed.timeMs, owed.index, owed.steps));
+        if (owed.submittedBytes > 0 && owed.submitted != null) {
+            session.send(owed.submitted.apply(owed.submittedBytes));
         }
         owed.tails.values().forEach(session::send);
     }

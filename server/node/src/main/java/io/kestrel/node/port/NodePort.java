@@ -25,7 +25,7 @@ public final class NodePort implements Link.Listener {
             + ". Only status, restore, force-admission, members and sync work here, with the cluster's secret and no --key-file";
 
     public interface Listener {
-        void onMessage(CallerSession session, NodeMessage message, long arrivedNs);
+        void onMessage(CallerSession session, NodeMessage message);
 
         void onClose(CallerSession session);
     }
@@ -134,7 +134,7 @@ public final class NodePort implements Link.Listener {
         boolean inside = session.scope().isInside();
         boolean passes = inside && (message instanceof NodeMessage.Subscribe || message instanceof NodeMessage.Call);
         if (passes || !revocations.holdsUp(session.link.identity(), message, arrivedNs)) {
-            listener.onMessage(session, message, arrivedNs);
+            listener.onMessage(session, message);
         } else if (!inside && !revocations.isAlone()) {
             session.holdBack(frame, kept -> handle(session, kept, arrivedNs));
         } else if (message instanceof NodeMessage.Control control) {

@@ -22,6 +22,7 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
+import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.MemoryOutbox;
 import java.lang.management.ManagementFactory;
@@ -83,7 +84,7 @@ class OrderGarbageTest {
                         .toList()));
         Writer logins = new Writer();
         IntStream.rangeClosed(1, ACCOUNTS).forEach(account -> Submission.login(logins, account, 1, 1, 1, 0));
-        oms.onSubmit(logins.view(), TIME_MS);
+        oms.onSubmit(new LogCommand.Submit(logins.view()), TIME_MS);
     }
 
     private long bytesToTrade(Tape tape, int firstRow) {
@@ -91,7 +92,7 @@ class OrderGarbageTest {
         for (int row = firstRow; row < firstRow + BATCH; row++) {
             Submission.request(batch, 1, tape.get(row, new Request()));
         }
-        long bytes = bytesOf(oms, () -> oms.onSubmit(batch.view(), TIME_MS));
+        long bytes = bytesOf(oms, () -> oms.onSubmit(new LogCommand.Submit(batch.view()), TIME_MS));
         Block orders = drain("orders-1-1");
         bytes += bytesOf(matching, () -> matching.onBlock("orders-1-1", orders, TIME_MS));
         Block receipts = drain("receipts-1-1");

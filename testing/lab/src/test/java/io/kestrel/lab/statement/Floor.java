@@ -15,6 +15,7 @@ import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
+import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.MemoryOutbox;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ final class Floor {
     void submit(int group, Consumer<Writer> items) {
         var batch = new Writer();
         items.accept(batch);
-        groups.get(group - 1).onSubmit(batch.view(), timeMs);
+        groups.get(group - 1).onSubmit(new LogCommand.Submit(batch.view()), timeMs);
         finish(groups.get(group - 1));
     }
 

@@ -162,6 +162,12 @@ public final class SimHost {
         }
     }
 
+    /** As after the whole machine was suspended for so long. Call it while the process is frozen. */
+    public void holdMonotonicClockBack(long ns) {
+        note("has lost " + ns + " ns of its monotonic clock");
+        clockOriginNs -= ns;
+    }
+
     /** Work takes no time, unless this is set. Then all that lies between two readings of the clock takes so long. */
     public void setStepNs(long ns) {
         note(ns > 0 ? "has a slow processor" : "has a quick processor again");

@@ -2,7 +2,6 @@ package io.kestrel.gateway.session.submit;
 
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.StepBack;
 import io.kestrel.protocol.Writer;
 import org.agrona.DirectBuffer;
 
@@ -36,10 +35,6 @@ final class Backlog {
             taken = 0;
         }
         return moved;
-    }
-
-    void moveDeadlinesBack(long stepMs) {
-        StepBack.moveDeadlines(items, taken, items.length(), stepMs);
     }
 
     /** Zero if there is no request, or it has none. */

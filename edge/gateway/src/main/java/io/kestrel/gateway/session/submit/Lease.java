@@ -74,7 +74,7 @@ public final class Lease {
 
     public void poll(long nowNs) {
         // Brokers hold no lease. A renewal that nobody needs does nothing, but its confirmation tells the log's time.
-        boolean renews = !holders.isEmpty() || (submitter.clock.isDoubtful() && submitter.waitNs(nowNs) == 0);
+        boolean renews = !holders.isEmpty() || (submitter.clock.hasBrokers() && submitter.waitNs(nowNs) == 0);
         if (nowNs - renewedNs < RENEWAL_NS || (!renews && leavers.isEmpty())) {
             return;
         }

@@ -1,16 +1,21 @@
 package io.kestrel.gateway.session.submit;
 
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.StepBack;
-import java.util.List;
+import io.kestrel.protocol.RemoteClock;
+import io.kestrel.protocol.Request;
 
 /**
- * The time of one group's log, by which it judges deadlines, as an offset from this process's monotonic clock. The gateway's own
- * wall clock plays no part. A confirmation names the time of an entry that was made between a batch's sending and now. Where
- * that leaves doubt, the earlier time is taken, so that a delay can only shorten a deadline, until a prompt confirmation comes.
+ * The time by which one group judges deadlines: its tick, or before the seventh rules its date. This is a lower bound on it, from the
+ * leader's confirmations, so a delay can only shorten a deadline. No wall clock of this host plays a part. See journal/deadline-tick.md.
  */
 public final class LogClock {
-    private static final long PROMPT_MS = 50;
+    /** A date stands still rather than go back by less. */
+    private static final long LEAST_STEP_MS = 1_000;
+
+    private final RemoteClock time = new RemoteClock();
+
+    /** How far that time is beyond the date. */
+    private long beyondDateMs;
 
     /** Counts the changes of leader. */
     private long reign;
@@ -21,59 +26,31 @@ public final class LogClock {
     /** The present leader was sent nothing before this, however long a batch had waited for one. */
     private long reignStartNs;
 
-    private long offsetMs;
-
-    /** The greatest offset that a waiting deadline may go by. */
-    private long waitingOffsetMs;
-
-    private long steppedBackMs;
-
-    // From the latest confirmation.
-    private long mostOffsetMs;
-    private long index;
-    private List<StepBack.Seen> steps = List.of();
-
-    private boolean doubtful;
     private int brokers;
 
-    static long millisOf(long nanoTime) {
-        return Math.floorDiv(nanoTime, 1_000_000);
-    }
-
-    /** Returns how far the waiting deadlines must be moved back. */
-    long onConfirmed(NodeMessage.Submitted confirmation, long sentNs, long nowNs) {
-        long entryMs = confirmation.timeMs();
-        if (entryMs == 0) {
-            return 0;
+    /**
+     * Takes the confirmation of a batch that was sent at {@code sentNs} or later. Returns false if the time has stepped back, as the date
+     * of a leader of 0.6.0 can. The deadlines that have been given are then too late.
+     */
+    boolean onConfirmed(NodeMessage.Submitted confirmation, long sentNs, long nowNs) {
+        long toldMs = confirmation.timeMs();
+        long fromNs = Math.max(sentNs, reignStartNs);
+        if (toldMs == 0) {
+            return true;
         }
-        long leastMs = entryMs - millisOf(nowNs) - 1;
-        mostOffsetMs = entryMs - millisOf(Math.max(sentNs, reignStartNs)) + 1;
-        index = confirmation.index();
-        steps = confirmation.steps();
-        if (toldReign < 0 || offsetMs < leastMs || offsetMs > mostOffsetMs) {
-            offsetMs = leastMs;
-            doubtful = true;
+        if (toldMs < timeAt(fromNs) - LEAST_STEP_MS) {
+            return false;
         }
-        doubtful &= mostOffsetMs - offsetMs > PROMPT_MS;
-        waitingOffsetMs = toldReign < 0 ? offsetMs : Math.max(waitingOffsetMs, offsetMs);
+        time.onReading(toldMs, fromNs, nowNs);
+        beyondDateMs = confirmation.dateMs() == 0 ? 0 : toldMs - confirmation.dateMs();
         toldReign = reign;
-        long stepMs = waitingOffsetMs - offsetMs;
-        if (stepMs < StepBack.LEAST_MS) {
-            return 0;
-        }
-        waitingOffsetMs = offsetMs;
-        steppedBackMs += stepMs;
-        return stepMs;
+        return true;
     }
 
-    /** The sum of those moves, for a port that holds requests itself. */
-    public long steppedBackMs() {
-        return steppedBackMs;
-    }
-
-    /** The latest time that a waiting deadline may go by, or zero. */
-    long timeOfWaiting(long nanoTime) {
-        return toldReign < 0 ? 0 : millisOf(nanoTime) + waitingOffsetMs;
+    /** Call it once no deadline that goes by the former time is left. */
+    void forget() {
+        time.forget();
+        toldReign = -1;
     }
 
     /** Counts the brokers that come and go. They hold no lease, whose renewals would keep it current. */
@@ -81,9 +58,8 @@ public final class LogClock {
         brokers += change;
     }
 
-    /** Whether it rests on a slow confirmation, and so may be far too early, or an idle broker could miss a step of the log's time. */
-    boolean isDoubtful() {
-        return doubtful || brokers > 0;
+    boolean hasBrokers() {
+        return brokers > 0;
     }
 
     /** The next leader may be of a restored group, under older rules. */
@@ -106,21 +82,33 @@ public final class LogClock {
         return toldReign >= earlierReign;
     }
 
-    public Deadline deadlineAfter(long sinceNs, long millis) {
-        return new Deadline(Math.max(1, timeAt(sinceNs) + millis), Math.max(0, timeAt(sinceNs)), index);
+    /** The deadline that is this long after a moment of the loop's clock. */
+    public long deadlineAfter(long sinceNs, long millis) {
+        return withinRange(timeAt(sinceNs) + millis);
     }
 
-    /** Returns a stored deadline by the present time, or zero for none. */
+    /** The same, to be stored. */
+    public Deadline storedDeadlineAfter(long sinceNs, long millis) {
+        return new Deadline(deadlineAfter(sinceNs, millis), Math.max(0, timeAt(sinceNs)));
+    }
+
+    /** Returns a stored deadline, or zero for none. One that began in the future goes by a time that has been lost, and is past. */
     public long carryOver(Deadline stored, long nowNs) {
-        if (stored.timeMs() == 0 || toldReign < 0) {
-            return stored.timeMs();
-        }
-        // That shows a step even if the leader has restarted since, and so has seen only a part of it.
-        boolean isFromTheFuture = stored.sinceMs() - (millisOf(nowNs) + mostOffsetMs) >= 2 * StepBack.LEAST_MS;
-        return isFromTheFuture ? 1 : Math.max(1, stored.timeMs() - StepBack.since(stored.index(), steps));
+        boolean isFromTheFuture = stored.sinceMs() > time.mostMs(nowNs) + RemoteClock.TOLERANCE_MS;
+        return isFromTheFuture ? Math.min(1, stored.timeMs()) : stored.timeMs();
     }
 
-    public long timeAt(long nanoTime) {
-        return millisOf(nanoTime) + offsetMs;
+    /** The deadline for a Unix time by the venue's clocks. */
+    public long deadlineAt(long dateMs) {
+        return withinRange(Math.min(dateMs, Request.LATEST_MS) + beyondDateMs);
+    }
+
+    /** Zero until a leader has told it. */
+    long timeAt(long nanoTime) {
+        return time.isKnown() ? time.leastMs(nanoTime) : 0;
+    }
+
+    private static long withinRange(long deadlineMs) {
+        return Math.max(1, Math.min(deadlineMs, Request.LATEST_MS));
     }
 }

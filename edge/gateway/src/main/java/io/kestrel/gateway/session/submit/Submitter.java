@@ -6,20 +6,19 @@ import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.RemoteClock;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.StepBack;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import io.kestrel.protocol.routing.GroupLink;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +87,7 @@ public final class Submitter implements GroupLink.Listener {
     private final Reader head = new Reader();
     private final Request prefix = new Request();
 
-    private Runnable endSessions = () -> {};
+    private Consumer<String> endSessions = cause -> {};
     private long era;
     private long polledNs;
     private boolean lateIsNext;
@@ -196,27 +195,39 @@ public final class Submitter implements GroupLink.Listener {
         }
         if (message instanceof NodeMessage.Submitted submitted) {
             unconfirmed.confirm(submitted.bytes(), platform.nanoTime());
-            if (unconfirmed.hasTimedAny()) {
-                moveDeadlinesBack(clock.onConfirmed(submitted, unconfirmed.confirmedSentNs(), platform.nanoTime()));
+            if (unconfirmed.hasTimedAny()
+                    && !clock.onConfirmed(submitted, unconfirmed.confirmedSentNs(), platform.nanoTime())) {
+                onTimeLost();
             }
+        } else if (message instanceof NodeMessage.TickIsBehind) {
+            onTimeLost();
         }
     }
 
-    /** The action must close the sessions, and comes before anything is sent to a leader of the new era. */
-    public void onNewEra(Runnable action) {
+    /** The action must close the sessions with the cause that it is given. It comes when their requests are dropped, before anything more is sent. */
+    public void onStartingOver(Consumer<String> action) {
         endSessions = action;
     }
 
-    /**
-     * Takes a leader's term. After a forced admission, a report's ID or a session's number may stand for another. So the logins and
-     * requests that are still here are dropped. A disconnect names only its token, and is kept.
-     */
+    /** Takes a leader's term. After a forced admission, a report's ID or a session's number may stand for another. */
     public void onTerm(long term) {
-        if (Eras.of(term) <= era) {
-            return;
+        if (Eras.of(term) > era) {
+            era = Eras.of(term);
+            startOver("order management has had a forced admission");
         }
-        era = Eras.of(term);
-        endSessions.run();
+    }
+
+    /** The deadlines that are here would let orders in late. Traders resend with their own. */
+    private void onTimeLost() {
+        platform.log("order management's time has fallen behind, as when its host is suspended, so sessions end");
+        link.redialLeader();
+        startOver("order management's time has fallen behind");
+    }
+
+    /** Drops the logins and requests that are still here. A disconnect names only its token, and is kept. */
+    private void startOver(String cause) {
+        endSessions.accept(cause);
+        clock.forget();
         control.moveTo(batch, Integer.MAX_VALUE);
         unconfirmed.add(batch.view(), platform.nanoTime());
         batch.clear();
@@ -247,17 +258,7 @@ public final class Submitter implements GroupLink.Listener {
     }
 
     private void submit(DirectBuffer items, long nowNs) {
-        link.send(new NodeMessage.Submit(items, clock.timeOfWaiting(nowNs), LogClock.millisOf(nowNs)));
-    }
-
-    private void moveDeadlinesBack(long stepMs) {
-        if (stepMs > 0) {
-            unconfirmed.moveDeadlinesBack(stepMs);
-            StepBack.moveDeadlines(batch, 0, batch.length(), stepMs);
-            Stream.of(turns, late, held)
-                    .flatMap(Collection::stream)
-                    .forEach(lane -> lane.backlog.moveDeadlinesBack(stepMs));
-        }
+        link.send(new NodeMessage.Submit(items, clock.timeAt(nowNs), RemoteClock.millisOf(nowNs)));
     }
 
     /** One session's way in. */

@@ -1,5 +1,7 @@
 package io.kestrel.gateway.session.submit;
 
+import io.kestrel.protocol.RemoteClock;
+
 /**
  * How far a trader's steady clock is behind this process's monotonic one. A reading counts as having come at the earliest moment
  * that it can have, so no wait in this gateway lengthens a deadline. One that has waited on its way cannot either, once another has
@@ -32,8 +34,8 @@ public final class TraderClock {
 
     /** The reading reached the socket between {@code arrivedNs} and now. */
     public void onReading(long readingMs, long arrivedNs, long nowNs) {
-        long nowMs = LogClock.millisOf(nowNs);
-        long leastMs = LogClock.millisOf(arrivedNs) - readingMs;
+        long nowMs = RemoteClock.millisOf(nowNs);
+        long leastMs = RemoteClock.millisOf(arrivedNs) - readingMs;
         if (!known || leastMs >= earliest.at(nowMs)) {
             earliest.set(leastMs, nowMs);
         }
@@ -45,7 +47,7 @@ public final class TraderClock {
 
     /** How long it is from now until the trader's clock shows this time. */
     public long millisUntil(long timeMs, long nowNs) {
-        long nowMs = LogClock.millisOf(nowNs);
+        long nowMs = RemoteClock.millisOf(nowNs);
         return known ? timeMs + Math.min(earliest.at(nowMs), latest.at(nowMs)) - nowMs : -1;
     }
 }

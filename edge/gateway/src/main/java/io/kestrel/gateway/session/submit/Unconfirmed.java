@@ -1,6 +1,5 @@
 package io.kestrel.gateway.session.submit;
 
-import io.kestrel.protocol.StepBack;
 import io.kestrel.protocol.Writer;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -74,10 +73,6 @@ final class Unconfirmed {
             items = rest;
             confirmed = 0;
         }
-    }
-
-    void moveDeadlinesBack(long stepMs) {
-        StepBack.moveDeadlines(items, confirmed, items.length(), stepMs);
     }
 
     /** Cuts them anew, so that a new leader gets a few large batches and not the hundreds that gathered without one. */

@@ -293,7 +293,7 @@ class SubmitterTest {
             int bytes = submit.batch().capacity();
             world.after(busyUntilNs + roundTripNs - world.nowNs(), () -> {
                 senders.forEach(Trader::onApplied);
-                link.send(NodeMessage.CODEC.encode(new NodeMessage.Submitted(bytes, world.nowNs() / MILLIS)));
+                link.send(NodeMessage.CODEC.encode(new NodeMessage.Submitted(bytes, world.nowNs() / MILLIS, 0)));
             });
         }
 
