@@ -19,6 +19,8 @@ public enum Feature {
     COMPLETING_CLAIMS(6, "completing a claim"),
     COPYING_CLAIMS(6, "copying a claim"),
     DEADLINES_BY_TICK(7, "judging deadlines by the tick"),
+    LISTING_STOPS(7, "listing stops with their prices"),
+    BOUNDING_MARKET_BUYS(7, "bounding what a market buy freezes"),
     ;
 
     private final int since;
