@@ -14,12 +14,11 @@ The bytes do not join the submitter's backlogs, where they would keep other trad
 | Send the trader away, with 5 s to return | Our first plan, dropped on reading: logons wait among the held batches, so a live trader could not return in time |
 | **Read on, drop what does not fit, and send the trader away once requests flow again** (`Overrun`) | Chosen. Silence is heard and not guessed, it needs no memory, and the trader repeats its requests as after a gateway's death |
 
-It starts when the group has confirmed nothing for 2 s. A fast writer that is only slowed is never dropped from. Since a frame can now be dropped, no room need be set aside for a read then, so a crowd with small backlogs is held whole.
+At first it started only when the group had confirmed nothing for 2 s, so that a fast writer that was only slowed was never dropped from. Since a frame can now be dropped, no room need be set aside for a read then, so a crowd with small backlogs is held whole.
 
-**Left.** A trader that freezes behind more than is read ahead, while its backlog moves, is noticed once the two kernels' buffers have been read. Dropping there would refuse a fast writer, which is promised not to happen.
-`TextConnectionTest.aTraderThatFreezesBehindMoreThanIsReadAheadIsClosed` shows it as an expected failure.
+**What that left.** A trader that froze behind more than is read ahead, while its backlog moved, was noticed once the two kernels' buffers had been read.
 
-**Why that has no fix.** It would have to keep three promises: a frozen trader is noticed within three heartbeats, a fast writer is slowed and never refused, and memory and disk are bounded.
+**Why we thought that it had no fix.** It would have to keep three promises: a frozen trader is noticed within three heartbeats, a fast writer is slowed and never refused, and memory and disk are bounded.
 
 1. Take a live trader that writes faster than its share. Whatever the gateway reads ahead into, memory or disk, fills. From then on it can read only at the share's rate, and both kernels' buffers fill too.
 2. Now let that trader freeze, or not. Its kernel goes on sending what it holds, and answers every probe. So in both cases the gateway gets the same bytes at the same times, until those buffers are empty.
@@ -29,6 +28,15 @@ It starts when the group has confirmed nothing for 2 s. A fast writer that is on
 A smaller receive buffer or a spill to disk only moves the numbers. A way out needs something new from the trader: a second connection for heartbeats, or a window of unanswered requests. A stock FIX engine has neither.
 The Java client has the window, as `withMaxUnanswered`. The gateway is also still entering that trader's own orders all this time.
 
+**The flaw in that proof.** Step 2 assumes that the gateway may not drop bytes. But `Overrun` already did, and a dropped request is not a refused one: the trader sends it again.
+So `Overrun` now also starts once the room for reading ahead has been full at every tick for two heartbeats. The promise changed by one clause: a live writer with protected orders that stays so far ahead must reconnect.
+
+"Unheard for two heartbeats" would not have done, as the design first put it. A moving backlog frees room many times a second, so a frozen trader's old bytes are heard all the while. Nor would "not read at the tick", which a tick can miss.
+Starting at once would notice a frozen trader two heartbeats sooner, but would send a live one away for a single long burst.
+
+`HeldRequestsTest.behindAMovingBacklogHerOrdersGoIfSheFreezesAndOtherwiseSheLosesNothing` has 30,000 requests drain at 1,000 a second: frozen, her order goes within 7 s; alive, she gets every answer and keeps it.
+`TextConnectionTest.aTraderThatFreezesBehindMoreThanIsReadAheadIsClosed` was expected to fail.
+
 **A hole in the first fix.** It went by the logon, so a session that only inherited protected orders was not read ahead. Only order management knows of those, and under rules 6 a bit of its answer to the login says so.
 Reading ahead for every session would need no bit, but any flood would then use up the pool that protected sessions need. `inheritedOrdersGoWhenTheirPausedHeirFreezes` was expected to fail.
 
@@ -37,4 +45,4 @@ Reading ahead for every session would need no bit, but any flood would then use 
 `theOrdersGoWhenSheFreezesBehindMoreThanCanBeHeld` and `ifSheLivesSheLosesNoOrderAndNoRequest` cover the dropping.
 
 **Cost.** The binary loops share an eighth of the heap. At first each had 64 MiB, whatever the heap. The text ports use their existing pool.
-A live trader whose messages were dropped must reconnect after the outage, and loses its orders if that takes over 5 s.
+A live trader whose messages were dropped must reconnect, and loses its orders if that takes over 5 s.

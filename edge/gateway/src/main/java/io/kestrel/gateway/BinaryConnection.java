@@ -114,19 +114,22 @@ final class BinaryConnection implements BrokerPort {
     }
 
     /** Only by reading a paused trader can one tell whether it has frozen, and that matters if its orders must then go. */
-    private boolean isSilenceOwnDoing() {
-        if (paused && requireNonNull(session).cancelsOnDisconnect()) {
-            if (readsAhead && deaf) {
-                overrun.onDeafTick(session, platform.nanoTime());
+    private boolean isSilenceOwnDoing(BaseSession of, int heartbeatMs) {
+        if (of.cancelsOnDisconnect()) {
+            overrun.onTick(of, heartbeatMs, platform.nanoTime());
+            readsAhead |= paused;
+            if (readsAhead) {
+                listenAsNeeded();
             }
-            readsAhead = true;
-            listenAsNeeded();
         }
         return deaf && !link.isUnacknowledged();
     }
 
     private void listenAsNeeded() {
         boolean hasRoom = held.reserveRead(readsAhead);
+        if (readsAhead && !hasRoom) {
+            overrun.onFull();
+        }
         deaf = readsAhead ? overrun.isDeaf(!hasRoom) : paused;
         socket.pause(deaf);
         link.pauseReads(deaf);
@@ -268,7 +271,7 @@ final class BinaryConnection implements BrokerPort {
                 logon.heartbeatMs(),
                 () -> beat(started),
                 cause -> end(CloseCause.SILENT, cause));
-        pulse.excuseSilenceWhile(this::isSilenceOwnDoing);
+        pulse.excuseSilenceWhile(() -> isSilenceOwnDoing(started, logon.heartbeatMs()));
         started.onClock(logon.clockMs(), arrivedNs, platform.nanoTime());
     }
 

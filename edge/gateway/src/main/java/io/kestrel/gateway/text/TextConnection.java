@@ -268,22 +268,25 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
                     }
                 },
                 cause -> end(CloseCause.SILENT, cause));
-        pulse.excuseSilenceWhile(this::isSilenceOwnDoing);
+        pulse.excuseSilenceWhile(() -> isSilenceOwnDoing(intervalMs));
     }
 
     /** Only by reading a paused trader can one tell whether it has frozen, and that matters if its orders must then go. */
-    private boolean isSilenceOwnDoing() {
-        if (session != null && session.cancelsOnDisconnect() && isDeaf()) {
-            if (readsAhead && paused) {
-                overrun.onDeafTick(session, server.loop().nanoTime());
+    private boolean isSilenceOwnDoing(int intervalMs) {
+        if (session != null && session.cancelsOnDisconnect()) {
+            overrun.onTick(session, intervalMs, server.loop().nanoTime());
+            readsAhead |= isFull() || overrun.isListening();
+            if (readsAhead) {
+                serveSoon();
             }
-            readsAhead = true;
-            serveSoon();
         }
         return isDeaf() && !TcpInfo.isUnacknowledged(channel);
     }
 
     private void listenAsNeeded() {
+        if (readsAhead && isFull()) {
+            overrun.onFull();
+        }
         boolean deaf = isDeaf();
         input.pause(deaf);
         channel.config().setAutoRead(!deaf);
@@ -295,8 +298,12 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     /** Whether the socket is not read, so that the peer's silence is this side's doing. */
     private boolean isDeaf() {
+        return overrun.isDeaf(isFull());
+    }
+
+    private boolean isFull() {
         long limitBytes = readsAhead ? unreadLimitBytes() / 2 : PAUSE_BYTES;
-        return overrun.isDeaf(inbox.bytes() > limitBytes || bytesWhilePaused > limitBytes);
+        return inbox.bytes() > limitBytes || bytesWhilePaused > limitBytes;
     }
 
     /** The most that this trader should leave unread, which is less the more the others do. */
@@ -552,7 +559,7 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
                 serveSoon();
             }
             watchQueue();
-            readsAhead &= paused || !inbox.isEmpty();
+            readsAhead &= paused || !inbox.isEmpty() || overrun.isListening();
             listenAsNeeded();
         }
     }

@@ -89,7 +89,7 @@ class TextConnectionTest {
         });
     }
 
-    /** Behind more than the gateway can hold, a live trader's heartbeats would not arrive either. */
+    /** Behind more than the gateway can hold, a live trader's heartbeats arrive only because the rest is dropped. */
     @Test
     void aTraderThatFreezesBehindMoreThanIsReadAheadIsClosed() {
         withConnection(connection -> {
@@ -102,10 +102,7 @@ class TextConnectionTest {
                 connection.runDueTimers();
             }
 
-            KnownBug.expectFailure(
-                    "O3",
-                    "it stays",
-                    () -> assertThat(connection.ends).as("it stays").isNotEmpty());
+            assertThat(connection.ends).containsExactly(CloseCause.SILENT);
         });
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.simulator.exchange;
 
+import io.kestrel.protocol.Request;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
@@ -155,6 +156,34 @@ class HeldRequestsTest {
         assertThat(carol.disconnects).hasSize(disconnects);
         assertThat(carol.answers).containsOnly(Outcome.ACCEPTED);
         assertThat(carol.reports).doesNotContain(Report.Kind.CANCELLED);
+    }
+
+    /** Her refused orders are taken at 1,000 a second, so the backlog moves all the while. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void behindAMovingBacklogHerOrdersGoIfSheFreezesAndOtherwiseSheLosesNothing(boolean freezes) {
+        floor.limitReadingAhead(20_000);
+        Seat carol = floor.logOn(FIRST_ACCOUNT + 1, TraderOptions.DEFAULT.withCancelOnDisconnect(), WATCHED);
+        carol.order(1, true, GTC);
+        for (int order = 0; order < 30_000; order++) {
+            Request unknown = TradingFloor.request(true, GTC);
+            unknown.instrument = 9_999;
+            assertThat(carol.session.send(unknown)).isPositive();
+            if (order % 100 == 0) {
+                floor.world.runFor(World.MILLIS);
+            }
+        }
+        floor.await("the backlog moves", () -> carol.answers.size() > 100);
+        if (freezes) {
+            floor.desk.pause();
+            floor.world.runFor(7L * TraderOptions.DEFAULT.heartbeatMs() * World.MILLIS);
+        } else {
+            floor.world.runFor(40 * World.SECONDS);
+            assertThat(carol.answers).hasSize(30_001);
+            assertThat(carol.disconnects).isNotEmpty();
+        }
+
+        assertThat(floor.orders(FIRST_ACCOUNT + 1)).hasSize(freezes ? 0 : 1);
     }
 
     private Seat overrun(int poolBytes) {
