@@ -125,6 +125,11 @@ final class FeedConnection extends ChannelInboundHandlerAdapter
     }
 
     @Override
+    public void onBadFrame(int status, String rule) {
+        loop.execute(() -> end(CloseCause.MALFORMED, rule, status));
+    }
+
+    @Override
     public void onIdleFrame() {
         charge(1);
     }
@@ -257,6 +262,10 @@ final class FeedConnection extends ChannelInboundHandlerAdapter
     }
 
     private void end(CloseCause cause, String detail) {
+        end(cause, detail, WebSocketServer.statusOf(cause));
+    }
+
+    private void end(CloseCause cause, String detail, int status) {
         if (!upgraded) {
             stop();
             drop();
@@ -265,7 +274,7 @@ final class FeedConnection extends ChannelInboundHandlerAdapter
                     .put("cause", cause)
                     .put("retry", cause.isRetryable())
                     .put("detail", detail));
-            close(WebSocketCloseStatus.POLICY_VIOLATION.code());
+            close(status);
         }
     }
 

@@ -11,6 +11,7 @@ import io.kestrel.gateway.text.TextConnection;
 import io.kestrel.gateway.text.TextServer;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.FoldedNumbers;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
@@ -45,6 +46,9 @@ final class WebSocketConnection extends TextConnection<JsonFields>
     /** That of the trader's Close frame, or zero before it. */
     private int closeStatus;
 
+    /** That of the first frame that broke the protocol, or zero. */
+    private int badFrameStatus;
+
     private boolean upgraded;
     private boolean folds;
 
@@ -76,6 +80,12 @@ final class WebSocketConnection extends TextConnection<JsonFields>
     public void onCloseFrame(int status) {
         closeStatus = Math.max(status, WebSocketCloseStatus.NORMAL_CLOSURE.code());
         endInput();
+    }
+
+    @Override
+    public void onBadFrame(int status, String rule) {
+        badFrameStatus = badFrameStatus == 0 ? status : badFrameStatus;
+        endLater(CloseCause.MALFORMED, rule);
     }
 
     @Override
@@ -245,11 +255,10 @@ final class WebSocketConnection extends TextConnection<JsonFields>
                     .put("cause", closed.cause())
                     .put("retry", closed.cause().isRetryable())
                     .put("detail", closed.detail()));
-            if (closeStatus != 0) {
-                write(new CloseWebSocketFrame(
-                        WebSocketCloseStatus.INTERNAL_SERVER_ERROR,
-                        closed.cause().label()));
-            }
+            int status = closeStatus != 0
+                    ? WebSocketCloseStatus.INTERNAL_SERVER_ERROR.code()
+                    : badFrameStatus != 0 ? badFrameStatus : WebSocketServer.statusOf(closed.cause());
+            write(new CloseWebSocketFrame(status, closed.cause().label()));
         }
     }
 

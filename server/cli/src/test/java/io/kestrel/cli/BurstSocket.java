@@ -12,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.List;
 
 /** A WebSocket that sends many messages in one write, which the JDK's client cannot. Its JSON has single quotes. */
@@ -112,6 +113,15 @@ final class BurstSocket implements AutoCloseable {
         int length = in.readUnsignedByte();
         byte[] payload = in.readNBytes(length == LONG_LENGTH ? in.readUnsignedShort() : length);
         return new Frame(opcode, new String(payload, ISO_8859_1));
+    }
+
+    /** A gateway that closes with input unread resets the connection, behind what it has sent. */
+    boolean isAtEnd() throws IOException {
+        try {
+            return in.read() < 0;
+        } catch (SocketException reset) {
+            return true;
+        }
     }
 
     void endOutput() throws IOException {

@@ -9,11 +9,14 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TimeInForce;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** In each test a trader with a resting order sends a burst, then cancels, and closes without waiting for an answer. */
 class CleanCloseTest extends SharedVenue {
@@ -94,6 +97,31 @@ class CleanCloseTest extends SharedVenue {
 
             assertThat(socket.next()).contains("\"closed\"", "malformed");
             assertThat(socket.nextFrame().status()).isEqualTo(1011);
+        }
+    }
+
+    /** The frame has so many bytes of one value. */
+    @ParameterizedTest
+    @CsvSource({"1, 120, 1, 1008", "3, 120, 1, 1002", "2, 120, 1, 1003", "1, 255, 1, 1007", "1, 120, 4097, 1009"})
+    void aBadFrameGetsItsCauseAndOneCloseFrame(int opcode, int value, int bytes, int status) throws IOException {
+        byte[] payload = new byte[bytes];
+        Arrays.fill(payload, (byte) value);
+        try (BurstSocket socket = new BurstSocket(venue.cluster.config().node("gateway-1"))) {
+            socket.send(BurstSocket.frame(opcode, payload));
+
+            assertThat(socket.next()).contains("\"closed\"", "malformed");
+            assertThat(socket.nextFrame().status()).isEqualTo(status);
+            assertThat(socket.isAtEnd()).isTrue();
+        }
+    }
+
+    @Test
+    void aCauseThatAsksForARetryHasItsOwnStatus() throws IOException {
+        try (BurstSocket socket = BurstSocket.logOn(venue.cluster, 8, 500)) {
+            while (!socket.next().contains("\"silent\"")) {}
+
+            assertThat(socket.nextFrame().status()).isEqualTo(1013);
+            assertThat(socket.isAtEnd()).isTrue();
         }
     }
 

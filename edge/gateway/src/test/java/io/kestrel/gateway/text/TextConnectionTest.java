@@ -16,7 +16,6 @@ import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.TraderMessage;
-import io.kestrel.testkit.KnownBug;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.embedded.EmbeddedChannel;

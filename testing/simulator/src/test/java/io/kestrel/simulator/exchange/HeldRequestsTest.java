@@ -1,6 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import io.kestrel.protocol.Request;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.protocol.TimeInForce.IOC;
 import static io.kestrel.simulator.exchange.TradingFloor.FIRST_ACCOUNT;
@@ -13,6 +12,7 @@ import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
