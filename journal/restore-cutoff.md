@@ -53,6 +53,10 @@ Nothing is converted. A stored `restore` or `unproved` gap stands in for a cutof
 
 The design deleted all copying of causes between ledgers. A small part stays (`Gaps.adoptCause`). A ledger that was behind at an old restore shortens its gap as it mends, and would otherwise never get the cause back.
 
+The design also let mending fill such a gap from any ledger. One emptied ledger with a later backup would then have spread its rows to all, and the old day would have been refused for good. So such a jump gives way only to another ledger's like it.
+
+A ledger rests for nine times as long as its last pass took, and a silent peer made that pass long. In `SilentLedgerTest`, rows that counted were still not copied a minute after their ledger had returned. It now asks again after 5 s.
+
 ## What it costs
 
 - Planning reads every row since the backup, where it read only the changes. A backup reads the whole record, so this is less than one backup's work. It was not timed.

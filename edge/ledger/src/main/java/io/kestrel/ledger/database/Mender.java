@@ -133,13 +133,8 @@ public final class Mender {
 
     private boolean mend(Gap gap) throws SQLException {
         long afterId = id;
-        Piece theirs;
-        try {
-            theirs = peers.read(stream, afterId);
-        } catch (KestrelException e) {
-            theirs = new Piece.End(0, String.valueOf(e.getMessage()));
-        }
-        if (theirs instanceof Piece.Held held) {
+        Piece theirs = askPeers(afterId);
+        if (theirs instanceof Piece.Held held && mayShorten(gap)) {
             id = tables.in(stream, posted -> posted.replace(gap, held.block()));
             if (isFault(gap, afterId, id)) {
                 incident = "damaged or missing rows after ID " + afterId + " were copied from another ledger";
@@ -163,6 +158,22 @@ public final class Mender {
                     + gap.cause().name().toLowerCase(Locale.ROOT) + " and no other ledger supplies them");
         }
         return false;
+    }
+
+    private Piece askPeers(long afterId) {
+        try {
+            return peers.read(stream, afterId);
+        } catch (KestrelException e) {
+            return new Piece.End(0, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** A jump that stands in for a cutoff may be the last to say where the rows ended. So it gives way only to another such. */
+    private boolean mayShorten(Gap gap) {
+        return !gap.isJump()
+                || !gap.cause().isRestore()
+                || (askPeers(gap.to().id() - 1) instanceof Piece.Missing theirs
+                        && theirs.gap().cause().isRestore());
     }
 
     /** Whether it is wrong to lack this part of a gap. */

@@ -141,7 +141,7 @@ abstract class MendingContract extends PostingContract {
     }
 
     @Test
-    void theGapOfAnEarlierReleasesRestoreTakesNoBackupAndLosesItsCauseIfItIsShortened() throws Exception {
+    void theJumpOfAnEarlierReleasesRestoreGivesWayOnlyToAnotherLedgersLikeIt() throws Exception {
         postThrough(100);
         Position start = new Position(Generations.start(2), 0);
         Gap old = new Gap(GeneratedBus.positionOf(100), start, Gap.Cause.RESTORE);
@@ -152,17 +152,26 @@ abstract class MendingContract extends PostingContract {
         }
         assertThat(audit().gaps()).containsExactly(old);
 
-        try (Tables tables = tables()) {
-            assertThat(mend(tables, peerWith(150))).isEmpty();
+        for (Gap.Cause cause : List.of(Gap.Cause.JUMP, Gap.Cause.UNPROVED)) {
+            Gap theirs = new Gap(GeneratedBus.positionOf(150), start, cause);
+            RecordSource peer = (stream, afterId) ->
+                    afterId < 150 ? peerWith(150).read(stream, afterId) : new Piece.Missing(theirs);
+            try (Tables tables = tables()) {
+                assertThat(mend(tables, peer)).isEmpty();
+            }
+            assertThat(audit().gaps()).containsExactly(cause.isRestore() ? theirs : old);
+        }
+    }
+
+    @Test
+    void aCopyOfSuchAJumpThatStartsElsewhereStandsInForNoCutoff() throws Exception {
+        postThrough(150);
+        Position start = new Position(Generations.start(2), 0);
+        var ledger = new NodeConfig("ledger-1", "ledger", new Address("127.0.0.1", 1), folder, 64, url());
+        try (Backfill backfill = new Backfill(ledger, CLUSTER, TRADES)) {
+            backfill.passOver(new Gap(GeneratedBus.positionOf(100), start, Gap.Cause.RESTORE));
         }
         assertThat(audit().gaps()).containsExactly(new Gap(GeneratedBus.positionOf(150), start, Gap.Cause.JUMP));
-
-        try (Backfill backfill = new Backfill(ledger, CLUSTER, TRADES)) {
-            backfill.passOver(old);
-            assertThat(audit().gaps().get(0).cause()).isEqualTo(Gap.Cause.JUMP);
-            backfill.passOver(new Gap(GeneratedBus.positionOf(150), start, Gap.Cause.UNPROVED));
-            assertThat(audit().gaps().get(0).cause()).isEqualTo(Gap.Cause.UNPROVED);
-        }
     }
 
     @Test

@@ -239,10 +239,9 @@ public final class BackupTaker {
         Path file = Backup.recordIn(folder, stream.name());
         try (LedgerRecord record = new LedgerRecord(cluster);
                 OutputStream out = create(file)) {
-            CountedRecord counted = CountedRecord.forStatements(record);
             RecordSource notingWhatIsLacking = (name, afterId) -> {
                 Piece piece = record.read(name, afterId);
-                if (piece instanceof Piece.Missing missing && mayCount(counted, name, afterId, missing.gap())) {
+                if (piece instanceof Piece.Missing missing && mayCount(record, name, afterId, missing.gap())) {
                     noteLack(name, missing);
                 } else if (piece instanceof Piece.End && !piece.unanswered().isEmpty()) {
                     unanswered.put(name, piece.unanswered());
@@ -255,16 +254,16 @@ public final class BackupTaker {
     }
 
     /** Rows do not count if a cutoff hides them, and a group that was added after a restore has none before its first opening. */
-    private static boolean mayCount(CountedRecord counted, String stream, long afterId, Gap gap) {
+    private static boolean mayCount(RecordSource record, String stream, long afterId, Gap gap) {
         boolean precedesGroup = afterId == 0
                 && gap.isJump()
                 && Streams.source(stream) > 1
-                && counted.read(
+                && record.read(
                                 Streams.changes(Streams.source(stream)),
                                 gap.to().id())
                         instanceof Piece.Held first
                 && Blocks.firstChange(first.block()).event().equals(new Change.OpeningStarted(Change.Cause.START));
-        return !precedesGroup && !counted.hides(stream, afterId, gap.to().id());
+        return !precedesGroup && !CountedRecord.forStatements(record).hides(stream, afterId, gap.to().id());
     }
 
     private void noteLack(String stream, Piece.Missing missing) {
