@@ -258,12 +258,11 @@ public final class BackupTaker {
         boolean precedesGroup = afterId == 0
                 && gap.isJump()
                 && Streams.source(stream) > 1
-                && record.read(
-                                Streams.changes(Streams.source(stream)),
-                                gap.to().id())
-                        instanceof Piece.Held first
+                && record.read(Streams.changes(Streams.source(stream)), gap.to().id()) instanceof Piece.Held first
                 && Blocks.firstChange(first.block()).event().equals(new Change.OpeningStarted(Change.Cause.START));
-        return !precedesGroup && !CountedRecord.forStatements(record).hides(stream, afterId, gap.to().id());
+        return !precedesGroup
+                && !CountedRecord.forStatements(record)
+                        .hides(stream, afterId, gap.to().id());
     }
 
     private void noteLack(String stream, Piece.Missing missing) {
