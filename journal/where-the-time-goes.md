@@ -27,7 +27,7 @@ Only the first run was quiet, and the third says little. A cell below is the mea
 | **A trade** | | **9.84 / 24.1** | **9.16 / 23.6** | **21.5 / 63.2** | **About 4** |
 | An answer's way back through a gateway | Waits its turn to be sent | 2.56 / 7.29 | 2.55 / 10.7 | 4.53 / 8.48 | |
 
-The negative cell is a fault of the measure: `bench` knows the generator's lag only by the moment, not by the order. Read those first two rows together.
+The negative cell is a fault of the measure, whose cause was not looked for. Read those first two rows together.
 
 ## What the processes do
 
