@@ -51,3 +51,10 @@ A first draft let the second of two delayed receipts count as quick, because the
 It also asked as part of applying the receipt, which kept a halt unconfirmed for another round trip.
 
 **Cost.** A question takes one of matching's sequence numbers.
+
+## What 0.7.0 did about cluster-3
+
+The proof above that steady clocks cannot settle it was right, but it assumed that the two runs must get opposite answers with nobody asked. [Now](time-without-jumps.md) both cancel the order, and the second raises an alarm.
+Matching returns from a crash with its own date, and after a reboot takes order management's. The test passes, and `DisputedDateTest` has the reboots.
+
+**Left.** If every host of both groups reboots onto slow clocks, nothing shows how long the outage was. The order then expires when the clocks are set.

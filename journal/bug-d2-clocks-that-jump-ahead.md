@@ -1,6 +1,6 @@
 # D2: clocks that jumped ahead booked entries on a false day
 
-Found by a model that read the manual of 0.5.0, which admitted it. It is mended only in part.
+Found by a model that read the manual of 0.5.0, which admitted it. 0.6.0 mended it only in part, as follows. The last section has the fix.
 
 **How it showed.** Most of a group's clocks are a day ahead for an hour, and are then set. If nobody prints a statement before the false time comes, that hour's entries and all that follow are on the next day for good.
 
@@ -49,3 +49,16 @@ Letting the return overrule such a closing would change a printed day. Neither w
 **Test.** `ClockReturnsTest`, and `DailyStatementTest.aClosingAtTheClocksReturnKeepsEntriesOnTheirDayHoweverLateItIsRead`. `aReturnToSlowClocksIsVoidOnceAReaderAgreesWithTheLaterOnes` shows the second fix.
 `aDayThatWrongClocksClosedInAdvanceGetsItsEntries` and `ClockReturnsTest.soDoesOneAfterAllHaveRebooted` are expected to fail.
 The first case has the very steps of `ClockReturnsTest.aLogThatIsReplayedUnderClocksThatAreBehindClosesNothing`, which demands the opposite.
+
+## In 0.7.0: the jump is never logged
+
+We took the two options that this page had turned down: the group's time does not follow a jump, and an operator confirms the time. See [the design](time-without-jumps.md).
+`ClockReturns`, `LeftSettings`, `ClockNotes` and `TradeDates`, of 518 lines, are deleted with their tests. Ledgers still read the closings that they wrote.
+
+| Case that was left | Now |
+| --- | --- |
+| Every host has rebooted since before the jump | The date is a guess, and closes nothing. `set-time` writes the closing that overrules it |
+| Slow clocks are set, and fall behind again | Neither step is followed, and no group closes by itself |
+| A reader's clock is ahead with the group's | The group's date is not, so the reader is refused |
+
+A venue that was founded on wrong clocks can still close days in advance, and those stay closed. `DisputedDateTest` and `DatePropertyTest` show the three cases.

@@ -1,4 +1,4 @@
-# pause-1: an entry that waited out a pause let a slow clock win (open)
+# pause-1: an entry that waited out a pause let a slow clock win
 
 Found by a model that read `GroupClock` after the fix of [anvil-2](bug-anvil-2-slow-clock-won-after-a-restart.md), and shown in the simulator. Nobody has tried it on real processes.
 
@@ -12,4 +12,6 @@ It did not show when the leader ran on for 4 s: the paused member then lacked th
 **Tried.** Keep the sure offset if, by that offset, the entry is over a second old and not older than the last moment of being sure. In a local build the transfer's date was then right. We ran nothing else on it.
 It was not landed, since it changes how every group keeps time, and no time was left for the random seeds and a tester.
 
-**Test.** `WallClockTest.andIfAnEntryWaitedForIt` is expected to fail. The test before it is the control.
+**Test.** `WallClockTest.andIfAnEntryWaitedForIt` was expected to fail. The test before it is the control.
+
+**Fix, in 0.7.0.** [The date runs on monotonic clocks](time-without-jumps.md). The paused member keeps its offset, since an entry's arrival no longer counts, and two clocks that differ do not move it. The test now passes.

@@ -1,5 +1,7 @@
 # The log's time
 
+Since 0.7.0 the date follows this median [only in small steps](time-without-jumps.md).
+
 ## The problem
 
 Each entry has a time from its leader, and trades, reports and changes publish it. A leader started from the later of the

@@ -21,6 +21,8 @@ public enum Feature {
     DEADLINES_BY_TICK(7, "judging deadlines by the tick"),
     LISTING_STOPS(7, "listing stops with their prices"),
     BOUNDING_MARKET_BUYS(7, "bounding what a market buy freezes"),
+    GUESSED_DATES(7, "marking the date as a guess"),
+    EXPIRING_BY_LATEST_DATE(7, "expiring orders by the latest possible date"),
     ;
 
     private final int since;

@@ -74,6 +74,8 @@ public sealed interface NodeMessage {
      * @param isTick whether that time is order management's tick, and no date
      * @param tokenMs with such a time: the receiver's own monotonic clock had come this far at the sending, going by its {@link Tail}s.
      *     So the receiver knows the longest that the block can have waited. Zero if they did not say
+     * @param dateMs for orders: the sender's date, which matching's follows. Otherwise zero
+     * @param doubtMs with such a date: how much later it may be, while it is disputed
      */
     @Tag(37)
     record Append(
@@ -84,10 +86,12 @@ public sealed interface NodeMessage {
             @Since(6) long leastTimeMs,
             @Since(6) long steadyMs,
             @Since(7) boolean isTick,
-            @Since(7) long tokenMs)
+            @Since(7) long tokenMs,
+            @Since(7) long dateMs,
+            @Since(7) long doubtMs)
             implements NodeMessage {
         public Append(String stream, long attempt, Epoch epoch, Block block) {
-            this(stream, attempt, epoch, block, 0, 0, false, 0);
+            this(stream, attempt, epoch, block, 0, 0, false, 0, 0, 0);
         }
     }
 
@@ -317,6 +321,14 @@ public sealed interface NodeMessage {
      */
     @Tag(110)
     record HoldSnapshots(long call) implements Control {}
+
+    /** Has a leader take its hosts' clocks as the date, or for matching that of order management. The reply is a {@link Done}. */
+    @Tag(230)
+    record SetTime(long call) implements Control {
+        public record Done(long dateMs, long movedMs) {
+            public static final Codec<Done> CODEC = Codec.of(Done.class);
+        }
+    }
 
     /** Declares this node's log good enough, although too many members have lost theirs to prove it. */
     @Tag(53)

@@ -68,12 +68,11 @@ public sealed interface OmsCall {
     @Tag(61)
     record AskTime(int matchingGroup) implements OmsCall {}
 
-    /**
-     * From a follower, while a return of the clocks awaits a reader. It never enters the log.
-     *
-     * @param leftTimesMs the present time by each setting that the follower has seen the clocks come back from
-     * @param returnedTimeMs that by the setting which they came back to, or zero unless it has seen the return of that closing
-     */
+    /** The leader's own: whether the date is a guess, under which no day is closed. */
+    @Tag(230)
+    record MarkDate(boolean guess) implements OmsCall {}
+
+    /** From a follower of 0.6.0 that has seen the clocks come back. It is ignored, and never enters the log. */
     @Tag(62)
     record TellReturns(String member, long closingMs, List<Long> leftTimesMs, long returnedTimeMs) implements OmsCall {}
 
@@ -171,9 +170,6 @@ public sealed interface OmsCall {
      */
     @Tag(60)
     record CloseDays(long readerTimeMs, @Since(6) Change.Basis basis) implements OmsCall {
-        /** The version of the rules that it needs. */
-        public static final int RULES = 3;
-
         public CloseDays(long readerTimeMs) {
             this(readerTimeMs, Change.Basis.READER);
         }

@@ -97,6 +97,7 @@ public final class Rights {
                 || message instanceof NodeMessage.Invite
                 || message instanceof NodeMessage.TakeSnapshot
                 || message instanceof NodeMessage.HoldSnapshots
+                || message instanceof NodeMessage.SetTime
                 || message instanceof NodeMessage.ForceAdmission
                 || message instanceof NodeMessage.GoOnFrom
                 || message instanceof NodeMessage.KeepRevoked
@@ -154,6 +155,9 @@ public final class Rights {
                 || call instanceof OmsCall.SetMemory
                 || call instanceof OmsCall.KeepConsumers) {
             return NODES;
+        }
+        if (call instanceof OmsCall.MarkDate) {
+            return NOBODY;
         }
         if (call instanceof OmsCall.GetNotes) {
             return GATEWAYS.and(ADMIN);

@@ -57,7 +57,16 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
         }
         long tokenMs = receiversClock.isKnown() ? RemoteClock.nonZero(receiversClock.leastMs(nowNs)) : 0;
         link.send(new NodeMessage.Append(
-                stream, attempt, epoch, block, timeMs, RemoteClock.millisOf(nowNs), time.isTick(), tokenMs));
+                stream,
+                attempt,
+                epoch,
+                block,
+                timeMs,
+                RemoteClock.millisOf(nowNs),
+                time.isTick(),
+                tokenMs,
+                time.dateMs(),
+                time.doubtMs()));
     }
 
     @Override

@@ -42,9 +42,11 @@ public sealed interface LogCommand {
             Epoch epoch,
             Block block,
             @Since(6) long sendersTimeMs,
-            @Since(7) boolean isTick) implements LogCommand {
+            @Since(7) boolean isTick,
+            @Since(7) long latestDateMs)
+            implements LogCommand {
         public Append(String stream, Epoch epoch, Block block) {
-            this(stream, epoch, block, 0, false);
+            this(stream, epoch, block, 0, false, 0);
         }
     }
 

@@ -45,8 +45,9 @@ public interface Machine {
      * waited since. Zero if the sender did not say.
      *
      * @param isTick whether it is order management's tick, which alone then judges them
+     * @param latestDateMs in a dispute about the date, the latest that it can be, by which orders expire. Otherwise zero
      */
-    default void beforeBlock(long sendersTimeMs, boolean isTick) {}
+    default void beforeBlock(long sendersTimeMs, boolean isTick, long latestDateMs) {}
 
     /**
      * Whether the last input is unfinished, because it was too much work for one turn of the loop. Until it is finished

@@ -11,4 +11,14 @@ public interface SendersTime {
     default boolean isTick() {
         return false;
     }
+
+    /** The sender's date, which the receiver's follows. */
+    default long dateMs() {
+        return 0;
+    }
+
+    /** How much later than that it may be. */
+    default long doubtMs() {
+        return 0;
+    }
 }

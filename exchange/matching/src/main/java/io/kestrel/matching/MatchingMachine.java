@@ -100,6 +100,7 @@ public final class MatchingMachine implements Machine {
     /** Of the present command. */
     private boolean hasRunASlice;
 
+    private long blocksLatestDateMs;
     private long sendersTimeMs;
     private boolean sendersTimeIsTick;
     private long pullSequence;
@@ -138,7 +139,8 @@ public final class MatchingMachine implements Machine {
     }
 
     @Override
-    public void beforeBlock(long timeMs, boolean isTick) {
+    public void beforeBlock(long timeMs, boolean isTick, long latestDateMs) {
+        blocksLatestDateMs = latestDateMs;
         sendersTimeMs = ruleBook.hasRules6() ? timeMs : 0;
         sendersTimeIsTick = isTick && ruleBook.has(Feature.DEADLINES_BY_TICK);
     }
@@ -160,7 +162,9 @@ public final class MatchingMachine implements Machine {
             }
             decoder.wrap(block.messages(), first, ruleBook.hasRules5());
             matcher.arrivals.judgeDeadlinesAt(sendersTimeIsTick ? sendersTimeMs : Math.max(timeMs, sendersTimeMs));
-            matcher.upkeep.expire(timeMs, first - 1);
+            long expiredMs = expiredThroughMs(timeMs, blocksLatestDateMs);
+            matcher.arrivals.judgeExpiriesAt(expiredMs);
+            matcher.upkeep.expire(expiredMs, first - 1);
             resume();
         }
         return true;
@@ -362,11 +366,15 @@ public final class MatchingMachine implements Machine {
         return queues.orders.extras.hasExpiries();
     }
 
-    private void beginExpiry(long timeMs) {
-        if (queues.orders.extras.hasExpired(timeMs)) {
+    private long expiredThroughMs(long timeMs, long latestDateMs) {
+        return ruleBook.has(Feature.EXPIRING_BY_LATEST_DATE) ? Math.max(timeMs, latestDateMs) : timeMs;
+    }
+
+    private void beginExpiry(long timeMs, long expiredMs) {
+        if (queues.orders.extras.hasExpired(expiredMs)) {
             expirySequence = addresser.beginUnasked(lastSequence.get(0));
             matcher.setTime(timeMs);
-            matcher.upkeep.expire(timeMs, expirySequence);
+            matcher.upkeep.expire(expiredMs, expirySequence);
         }
     }
 
@@ -448,7 +456,8 @@ public final class MatchingMachine implements Machine {
             return new UnsafeBuffer(new byte[0]);
         }
         if (Codec.isOfKind(body, MatchingCall.Expire.class)) {
-            beginExpiry(timeMs);
+            var call = (MatchingCall.Expire) MatchingCall.CODEC.decode(body);
+            beginExpiry(timeMs, expiredThroughMs(timeMs, call.latestDateMs()));
             return new UnsafeBuffer(new byte[0]);
         }
         if (Codec.isOfKind(body, MatchingCall.Meet.class)) {

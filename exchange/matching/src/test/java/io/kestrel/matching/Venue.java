@@ -99,7 +99,7 @@ public final class Venue {
         Writer out = new Writer();
         long before = sequence;
         reference.setTime(timeMs);
-        expected.addAll(reference.expire(before));
+        expected.addAll(reference.expire(before, timeMs));
         reference.setTime(timeMs);
         for (Request request : requests) {
             reference.completeAmend(request);
@@ -145,8 +145,8 @@ public final class Venue {
     /** Logs the time alone, and checks that both agree on what expires. */
     void tick() {
         reference.setTime(timeMs);
-        machine.onCommand(MatchingCall.CODEC.encode(new MatchingCall.Expire()), timeMs);
-        requireResults(reference.expire(sequence));
+        machine.onCommand(MatchingCall.CODEC.encode(new MatchingCall.Expire(0)), timeMs);
+        requireResults(reference.expire(sequence, timeMs));
     }
 
     private String describeFully(Result result) {

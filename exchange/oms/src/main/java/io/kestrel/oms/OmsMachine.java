@@ -14,7 +14,6 @@ import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.Opening;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
-import io.kestrel.oms.output.TradeDates;
 import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.sessions.Leases;
 import io.kestrel.oms.sessions.Logins;
@@ -81,6 +80,7 @@ public final class OmsMachine implements Machine {
     /** The calls and operators' changes that a follower of an earlier release could not apply. */
     private static final Map<Class<?>, Feature> FEATURES_OF_CALLS = Map.ofEntries(
             Map.entry(OmsCall.CloseDays.class, Feature.CLOSING_DAYS),
+            Map.entry(OmsCall.MarkDate.class, Feature.GUESSED_DATES),
             Map.entry(OmsCall.KeepConsumers.class, Feature.KEEPING_CONSUMERS),
             Map.entry(OmsCall.StoreSaves.class, Feature.STORING_SAVES),
             Map.entry(OmsCall.DescribeOrders.class, Feature.DESCRIBING_ORDERS),
@@ -173,16 +173,8 @@ public final class OmsMachine implements Machine {
         return state.tick;
     }
 
-    public boolean closingAwaitsReader() {
-        return closings.awaitsReader();
-    }
-
-    public long lastClosingMs() {
-        return closings.lastMs();
-    }
-
-    public TradeDates datesOf(int matchingGroup) {
-        return matching.datesOf(matchingGroup);
+    public boolean isDateAGuess() {
+        return closings.isDateAGuess();
     }
 
     /** The most that rules before the seventh have added to any deadline that a matching group has yet to acknowledge, or will to the next. */
@@ -393,6 +385,8 @@ public final class OmsMachine implements Machine {
             if (state.venue.hasRules3()) {
                 reply = closings.close(close, timeMs);
             }
+        } else if (call instanceof OmsCall.MarkDate mark) {
+            closings.markDate(mark.guess());
         } else if (call instanceof OmsCall.StoreNotes store) {
             String error = state.fixSessions.store(store.account(), store.token(), store.save(), store.notes());
             reply = error.isEmpty() ? state.fixSessions.room() : new OmsReply.Failed(error);

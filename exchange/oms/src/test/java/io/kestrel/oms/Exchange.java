@@ -114,7 +114,7 @@ public final class Exchange {
         String name = Streams.orders(oms.group, matchingGroup);
         Block block = next(name, oms.stream(name), limit);
         MatchingMachine matcher = matchers.get(matchingGroup - 1);
-        matcher.beforeBlock(oms.tickMs, oms.tickMs != 0);
+        matcher.beforeBlock(oms.tickMs, oms.tickMs != 0, 0);
         matcher.onBlock(name, block, oms.timeMs + oms.behindMs - CLOCK_LAG_MS);
         while (matcher.isPaused()) {
             matcher.resume();

@@ -13,6 +13,7 @@ import io.kestrel.cli.cluster.FormatCommand;
 import io.kestrel.cli.cluster.MaintenanceCommands;
 import io.kestrel.cli.cluster.RecoveryCommands;
 import io.kestrel.cli.cluster.RulesCommand;
+import io.kestrel.cli.cluster.SetTimeCommand;
 import io.kestrel.cli.cluster.SetupCommand;
 import io.kestrel.cli.cluster.SiteCommands;
 import io.kestrel.cli.cluster.StartCommand;
@@ -149,6 +150,7 @@ public final class Kestrel {
             MaintenanceCommands.ReplaceDisk.class,
             MaintenanceCommands.Members.class,
             RulesCommand.class,
+            SetTimeCommand.class,
             // Backup and recovery
             RecoveryCommands.TakeBackup.class,
             RecoveryCommands.CheckBackup.class,

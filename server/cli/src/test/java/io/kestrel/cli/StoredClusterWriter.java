@@ -14,7 +14,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -49,11 +48,13 @@ class StoredClusterWriter {
                 Cluster cluster = create(dir, layout.port(local.port()))) {
             var markets = new StoredMarkets(local);
             LocalDate yesterday = LocalDate.now(ZoneOffset.UTC).minusDays(1);
-            upADayAgo(dir);
+            // A daybook stores its balances only when a day has ended.
+            local.runUnderClock("-1d", "up").lines();
             list(local);
             markets.write(StoredMarkets.PAIR_IN_SNAPSHOTS);
             cluster.down();
             cluster.up();
+            local.ok("set-time");
             int nextSent = tradeIntoSnapshots(local, cluster);
             local.ok("seal-requests");
             markets.write(StoredMarkets.PAIR_IN_LOGS);
@@ -73,19 +74,6 @@ class StoredClusterWriter {
                         .replace("instruments = 1", "instruments = 0")
                         .replace("group = \"ledger\"", "group = \"ledger\"\nrequest_retention_days = 36500"));
         return Cluster.open(file);
-    }
-
-    /** A daybook stores its balances only when a day has ended. */
-    private static void upADayAgo(Path dir) {
-        List<String> line = new ArrayList<>(List.of(
-                "env",
-                "FAKETIME_FORCE_MONOTONIC_FIX=0",
-                "FAKETIME_DONT_FAKE_MONOTONIC=1",
-                "FAKETIME_DISABLE_SHM=1",
-                "FAKETIME=-1d",
-                "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1"));
-        line.addAll(Run.commandLine(List.of("up", "--dir", dir.toString())));
-        Run.of(line).lines();
     }
 
     /** A tick times a lot is 10^-7 of a dollar for BTC and SOL, but 10^-6 for ETH. The tapes leave LTC alone. */

@@ -54,9 +54,26 @@ final class TestCluster implements AutoCloseable {
 
     /** Runs a command on this cluster. Its words are separated by spaces. */
     Run run(String command) {
+        return Run.kestrel(argumentsOf(command));
+    }
+
+    /** The command, and any node that it starts, see a wall clock that is off by so much, such as {@code -1d}. It needs libfaketime. */
+    Run runUnderClock(String offset, String command) {
+        List<String> line = new ArrayList<>(List.of(
+                "env",
+                "FAKETIME_FORCE_MONOTONIC_FIX=0",
+                "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                "FAKETIME_DISABLE_SHM=1",
+                "FAKETIME=" + offset,
+                "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1"));
+        line.addAll(Run.commandLine(argumentsOf(command)));
+        return Run.of(line);
+    }
+
+    private List<String> argumentsOf(String command) {
         List<String> arguments = new ArrayList<>(List.of(command.strip().split(" +", -1)));
         arguments.addAll(1, List.of("--dir", dir.toString()));
-        return Run.kestrel(arguments);
+        return arguments;
     }
 
     List<String> ok(String command) {

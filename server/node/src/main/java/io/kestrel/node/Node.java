@@ -121,7 +121,6 @@ public final class Node {
                 group,
                 key,
                 disk,
-                witness,
                 replica,
                 adapter,
                 proposer,
@@ -214,8 +213,9 @@ public final class Node {
                 adapter.inputs());
         List<String> own = atRest ? program.alarms() : List.of();
         return status.withPromotions(config.sites().promotions())
-                .withAlarms(
-                        Stream.concat(own.stream(), routes.alarms().stream()).toList());
+                .withAlarms(Stream.of(own.stream(), routes.alarms().stream(), replica.clock().dispute().stream())
+                        .flatMap(alarms -> alarms)
+                        .toList());
     }
 
     public void measure(Readings readings) {

@@ -210,10 +210,10 @@ public final class ReferenceMatcher {
         }
     }
 
-    /** Cancels the orders whose expiry the time has reached. It comes before each entry's requests, under the last sequence. */
-    public List<Result> expire(long lastSequence) {
+    /** Cancels the orders whose expiry a date has reached. It comes before each entry's requests, under the last sequence. */
+    public List<Result> expire(long lastSequence, long dateMs) {
         begin(lastSequence, true);
-        while (!expiring.isEmpty() && expiring.first().expiryMs <= timeMs) {
+        while (!expiring.isEmpty() && expiring.first().expiryMs <= dateMs) {
             cancel(expiring.first(), CancelReason.EXPIRED);
         }
         return results;

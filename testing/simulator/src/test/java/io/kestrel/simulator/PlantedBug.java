@@ -309,7 +309,7 @@ enum PlantedBug {
             () -> new SlowTurnTest().tradeThroughAStallOf(SlowTurnTest.DEADLINE_MS - 10)),
     JUMP_OF_THE_CLOCKS_FOLLOWED(
             "replication/raft/GroupClock",
-            "Math.abs(aheadMs) > FOLLOWED_MS ? aheadMs : 0",
+            "Math.abs(sourceAheadMs) > FOLLOWED_MS ? sourceAheadMs : 0",
             "0",
             () -> new WallClockTest().aJumpOfMostClocksAndTheirReturnMisdateNothing(5_000)),
     JOINER_COMMITS_ITS_OWN_ADDITION(

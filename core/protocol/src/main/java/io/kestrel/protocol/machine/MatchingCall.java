@@ -1,6 +1,7 @@
 package io.kestrel.protocol.machine;
 
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Tag;
 import java.util.List;
 
@@ -19,9 +20,9 @@ public sealed interface MatchingCall {
     @Tag(123)
     record Meet(int omsGroup) implements MatchingCall {}
 
-    /** Brings the log's time to a group without orders coming in, so that those with an expiry end. */
+    /** Brings the log's time to a group without orders coming in, so that those with an expiry end. In a dispute, {@code latestDateMs} ends them too. */
     @Tag(124)
-    record Expire() implements MatchingCall {}
+    record Expire(@Since(7) long latestDateMs) implements MatchingCall {}
 
     /** An operator's query before a forced admission. It is answered with a {@link LostExchange.Verdict}. */
     @Tag(125)

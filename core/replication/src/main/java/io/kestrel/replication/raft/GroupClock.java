@@ -5,11 +5,15 @@ import io.kestrel.platform.Scratchpad;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import io.kestrel.replication.ReplicaSettings;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The date that a leader gives its entries. It runs on monotonic clocks, and is handed from leader to leader. The leader
- * lets it follow the median of the members' wall clocks, but not in a jump: that is a dispute, which an operator ends.
+ * lets it follow its source, but not in a jump: that is a dispute, which lasts until the source returns or an operator
+ * has it taken. The source is the median of the members' wall clocks, or the date of the groups that send to this one.
  * See journal/time-without-jumps.md.
  */
 public final class GroupClock {
@@ -28,12 +32,17 @@ public final class GroupClock {
     private final Applier applier;
     private final WallClocks clocks;
     private final KeptDate date;
+    private final SendersDates senders = new SendersDates();
+    private boolean followsSenders;
     private boolean leading;
     private long nextAskMs;
     private long stampedMs;
 
     /** How far the source is ahead of the date, in a dispute. Otherwise zero. */
     private long disputedMs;
+
+    /** See {@link #heedOwnClocks}. */
+    private long clocksAheadMs;
 
     GroupClock(
             Platform platform,
@@ -61,8 +70,41 @@ public final class GroupClock {
         if (nowMs >= nextAskMs) {
             nextAskMs = nowMs + ASK_EVERY_MS;
             peers.broadcast(new PeerMessage.AskTime(nowMs));
+            senders.forgetSilent(nowMs);
             steer();
         }
+    }
+
+    /** Makes the senders' dates the source. Without a date, the entries then keep the log's last time until a sender calls. */
+    public void followSenders() {
+        followsSenders = true;
+    }
+
+    /**
+     * On a leader: another group's call.
+     *
+     * @param dateMs its date at the sending, or zero from 0.6.0, and then a group without a date takes its clocks
+     * @param doubtMs how much later it thinks that the date may be
+     */
+    public void onSender(String sender, long dateMs, long doubtMs, long longestWaitMs) {
+        if (!followsSenders) {
+            return;
+        }
+        long nowMs = nowMs();
+        if (dateMs == 0) {
+            if (!date.isKnown()) {
+                takeClocks(stampedMs - nowMs);
+            }
+            return;
+        }
+        var told = new Offsets(dateMs - nowMs, dateMs + longestWaitMs - nowMs);
+        senders.put(sender, told, doubtMs, nowMs);
+        if (!date.isKnown()) {
+            Offsets taken = told.later(Offsets.exactly(stampedMs - nowMs - FOLLOWED_MS));
+            date.replace(history.term(), taken.nearestTo(clocks.ownOffsetMs()), taken, true);
+            heedOwnClocks();
+        }
+        followTheSenders();
     }
 
     /** This comes before any request for a vote on the link, so a winner has read the dates and clocks of all its voters. */
@@ -85,11 +127,12 @@ public final class GroupClock {
     void onElected() {
         leading = true;
         disputedMs = 0;
+        senders.clear();
         stampedMs = applier.lastTimeMs();
         long logOffsetMs = stampedMs - nowMs();
-        if (!date.isKnown()) {
+        if (!date.isKnown() && !followsSenders) {
             takeClocks(logOffsetMs);
-        } else if (date.offsetMs() < logOffsetMs - FOLLOWED_MS) {
+        } else if (date.isKnown() && date.offsetMs() < logOffsetMs - FOLLOWED_MS) {
             date.replace(history.term(), logOffsetMs, Offsets.exactly(logOffsetMs), date.isGuess());
         }
         steer();
@@ -100,38 +143,139 @@ public final class GroupClock {
         return nowMs() + (date.isKnown() ? date.offsetMs() : clocks.ownOffsetMs());
     }
 
-    /** On a leader: the latest that the date can be. In a dispute, that is by the clocks if they are ahead. */
+    /** On a leader: the latest that the date can be. It is later than {@link #timeMs} only in a dispute, here or at a sender. */
     public long latestMs() {
-        return timeMs() + Math.max(0, disputedMs);
+        return timeMs() + doubtMs();
+    }
+
+    /** The same if it is later, and otherwise zero. */
+    public long laterMs() {
+        long doubtMs = doubtMs();
+        return doubtMs == 0 ? 0 : timeMs() + doubtMs;
+    }
+
+    /** How much later it is. */
+    public long doubtMs() {
+        return followsSenders
+                ? Math.max(clocksAheadMs, senders.latestOffsetMs(date.offsetMs()) - date.offsetMs())
+                : Math.max(0, disputedMs);
+    }
+
+    /** Whether the date was taken from the clocks after a long outage, and no operator has confirmed it. */
+    public boolean isGuess() {
+        return date.isGuess();
+    }
+
+    /** On a leader in a dispute: what an operator must see to. */
+    public Optional<String> dispute() {
+        return !leading || disputedMs == 0
+                ? Optional.empty()
+                : Optional.of("its date, " + Instant.ofEpochMilli(timeMs()) + ", is " + Math.abs(disputedMs) / 1_000
+                        + " s " + (disputedMs > 0 ? "behind " : "ahead of ")
+                        + (followsSenders ? "order management's" : "most of its hosts' clocks")
+                        + "; correct any clock that is wrong, and run kestrel set-time if they are right");
+    }
+
+    /**
+     * On a leader: takes the source whole, on an operator's word. Nothing else puts the date before the log's last.
+     *
+     * @return how far the date has moved, or empty if there is no one source
+     */
+    public OptionalLong takeSource() {
+        long beforeMs = timeMs();
+        if (followsSenders && !date.isKnown()) {
+            return OptionalLong.of(0);
+        }
+        Optional<Offsets> source = followsSenders
+                ? senders.latestNear(date.possible(), Long.MAX_VALUE)
+                        .filter(latest -> Math.abs(senders.furthestFrom(latest)) <= FOLLOWED_MS)
+                : clocks.agreedOffsetMs(FOLLOWED_MS).map(Offsets::exactly);
+        if (source.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        date.replace(history.term(), source.get().nearestTo(clocks.ownOffsetMs()), source.get(), false);
+        if (timeMs() < stampedMs - FOLLOWED_MS) {
+            stampedMs = timeMs();
+        }
+        noteDispute(0);
+        clocksAheadMs = 0;
+        return OptionalLong.of(timeMs() - beforeMs);
+    }
+
+    public String whyNoSource() {
+        return followsSenders
+                ? "it hears no order-management group, or their dates differ"
+                : "no majority of its hosts' clocks agree to within a second";
     }
 
     /** The time of the leader's next entry. It stands still after a step back, and is never zero, which stands for no time. */
     long stamp() {
-        long dateMs = timeMs();
+        long dateMs = date.isKnown() ? timeMs() : stampedMs;
         long ownMs = platform.epochMillis();
         // Offsets are whole milliseconds, so the date could otherwise be ahead of every clock.
         stampedMs = Math.max(Math.max(1, stampedMs), Math.abs(dateMs - ownMs) <= 1 ? ownMs : dateMs);
         return stampedMs;
     }
 
+    /** For an entry that no machine sees. A guess must not enter the log ahead of the command that says it is one. */
+    long stampUnseen() {
+        return date.isGuess() ? Math.max(1, stampedMs) : stamp();
+    }
+
     void measure(Readings out) {
         long aheadMs = date.isKnown() ? clocks.ownOffsetMs() - date.offsetMs() : 0;
         out.add(Metric.CLOCK_OFFSET_SECONDS, TimeUnit.MILLISECONDS.toNanos(aheadMs));
         out.add(Metric.ALARM, "clock_differs", Math.abs(aheadMs) > DIFFERS_MS);
+        out.add(Metric.ALARM, "date_disputed", dispute().isPresent());
     }
 
     private void steer() {
-        if (leading) {
-            clocks.median().ifPresent(this::follow);
-            date.renew(history.term());
+        if (!leading || !date.isKnown()) {
+            return;
         }
+        if (followsSenders) {
+            followTheSenders();
+            heedOwnClocks();
+        } else {
+            followClocks();
+        }
+        date.renew(history.term());
     }
 
-    private void follow(Offsets source) {
-        long aheadMs = date.possible().distanceTo(source);
-        disputedMs = Math.abs(aheadMs) > FOLLOWED_MS ? aheadMs : 0;
-        if (disputedMs == 0) {
-            date.moveInto(history.term(), source);
+    private void followClocks() {
+        clocks.median().ifPresent(median -> {
+            noteDispute(date.possible().distanceTo(median));
+            if (disputedMs == 0) {
+                date.moveInto(history.term(), median);
+            }
+        });
+    }
+
+    private void followTheSenders() {
+        senders.latestNear(date.possible(), FOLLOWED_MS).ifPresent(latest -> date.moveInto(history.term(), latest));
+        noteDispute(senders.furthestFrom(date.possible()));
+    }
+
+    /** A sender may have rebooted onto slow clocks. So a date that was taken from it is a guess for as long as this group's are ahead. */
+    private void heedOwnClocks() {
+        if (!date.isGuess()) {
+            clocksAheadMs = 0;
+            return;
+        }
+        clocks.median().ifPresent(median -> {
+            clocksAheadMs = date.possible().distanceTo(median);
+            if (clocksAheadMs <= FOLLOWED_MS) {
+                clocksAheadMs = 0;
+                date.replace(history.term(), date.offsetMs(), date.possible(), false);
+            }
+        });
+    }
+
+    private void noteDispute(long sourceAheadMs) {
+        boolean was = disputedMs != 0;
+        disputedMs = Math.abs(sourceAheadMs) > FOLLOWED_MS ? sourceAheadMs : 0;
+        if (was != (disputedMs != 0)) {
+            platform.log(dispute().map(what -> "ALARM: " + what).orElse("the date is no longer disputed"));
         }
     }
 

@@ -513,6 +513,7 @@ final class Leader implements Role {
     }
 
     private long append(int type, DirectBuffer payload) {
-        return history.append(history.term(), clock.stamp(), type, payload);
+        return history.append(
+                history.term(), type == LogEntry.COMMAND ? clock.stamp() : clock.stampUnseen(), type, payload);
     }
 }

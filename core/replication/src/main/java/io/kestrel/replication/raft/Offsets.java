@@ -10,6 +10,11 @@ record Offsets(long leastMs, long mostMs) {
         return Math.max(leastMs, Math.min(mostMs, offsetMs));
     }
 
+    /** What the later of two times can be. */
+    Offsets later(Offsets others) {
+        return new Offsets(Math.max(leastMs, others.leastMs), Math.max(mostMs, others.mostMs));
+    }
+
     /** How far the others lie ahead of these, or behind them. Zero if they overlap. */
     long distanceTo(Offsets others) {
         return Math.max(0, others.leastMs - mostMs) + Math.min(0, others.mostMs - leastMs);

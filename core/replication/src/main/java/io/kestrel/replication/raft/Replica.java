@@ -422,6 +422,7 @@ public final class Replica implements Leadership {
             return ((Leader) roles.current()).changeMembers(change);
         } else if (request instanceof NodeMessage.Revoke
                 || request instanceof NodeMessage.StartReading
+                || request instanceof NodeMessage.SetTime
                 || request instanceof NodeMessage.Upkeep) {
             return "";
         }

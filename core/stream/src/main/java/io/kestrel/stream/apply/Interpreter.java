@@ -69,7 +69,7 @@ final class Interpreter {
             Inlet inlet = isBounded() ? inlet(stream) : open(stream);
             refusal = inlet.admit(append.epoch());
             if (refusal == null) {
-                machine.beforeBlock(append.sendersTimeMs(), append.isTick());
+                machine.beforeBlock(append.sendersTimeMs(), append.isTick(), append.latestDateMs());
                 refusal = inlet.append(append.block(), machine, timeMs);
             }
         } else if (command instanceof LogCommand.Intake intake) {

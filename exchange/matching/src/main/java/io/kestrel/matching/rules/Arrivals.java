@@ -52,6 +52,7 @@ public final class Arrivals {
 
     private boolean anyRestricted;
     private long deadlinesTimeMs;
+    private long expiriesDateMs;
 
     /** Of the last fill of the order that is sweeping. The band moves only when it has finished. */
     private long sweptPrice;
@@ -100,6 +101,11 @@ public final class Arrivals {
         deadlinesTimeMs = timeMs;
     }
 
+    /** For the next block. */
+    public void judgeExpiriesAt(long dateMs) {
+        expiriesDateMs = dateMs;
+    }
+
     boolean enter(Item item) {
         // Order management refuses these. Should one come anyway, it must not damage a book.
         if (item.quantity <= 0 || (item.price <= 0 && !item.isMarket())) {
@@ -118,7 +124,7 @@ public final class Arrivals {
     private boolean screen(Item item) {
         int book = item.book();
         boolean buys = Books.isBuy(item.side);
-        if (item.expiryMs != 0 && item.expiryMs <= executions.timeMs()) {
+        if (item.expiryMs != 0 && item.expiryMs <= Math.max(executions.timeMs(), expiriesDateMs)) {
             return turnAway(item, CancelReason.EXPIRED);
         }
         if (states.restrictsAny() && states.bars(item.instrument)) {

@@ -3,7 +3,6 @@ package io.kestrel.oms.funds;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
-import io.kestrel.oms.output.TradeDates;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OrderCursor;
 import io.kestrel.oms.tables.ResendWindows;
@@ -106,10 +105,6 @@ public final class Receipts {
     /** For lost receipts, which answered no request. */
     public void passOver(int group, long throughSequence) {
         receiptedThrough.set(group, throughSequence);
-    }
-
-    TradeDates datesOf(int group) {
-        return matching.datesOf(group);
     }
 
     public long awaited() {

@@ -3,7 +3,6 @@ package io.kestrel.oms.funds;
 import io.kestrel.oms.output.ChangeWriter;
 import io.kestrel.oms.output.RecordWriter;
 import io.kestrel.oms.output.Reporter;
-import io.kestrel.oms.output.TradeDates;
 import io.kestrel.oms.prefetch.ResultReader;
 import io.kestrel.oms.prefetch.ResultRun;
 import io.kestrel.oms.tables.Accounts;
@@ -112,13 +111,11 @@ public final class Settlement {
     }
 
     private void apply(int group, ResultRun run, long timeMs) {
-        TradeDates dates = receipts.datesOf(group);
         for (int at = 0; at < run.count; at++) {
             FlatResult result = results.next(run, at);
             if (result.account == 0) {
                 venue.count(VenueTable.STRAY_RESULTS);
             } else if (result.kind == FlatResult.FILL) {
-                dates.onFill(result.sequence, result.timeMs, timeMs);
                 onFill(result, group, results.currentId());
             } else {
                 onOtherResult(result, group);

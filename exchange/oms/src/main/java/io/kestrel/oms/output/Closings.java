@@ -26,6 +26,9 @@ public final class Closings {
     /** Whether the last closing was for a return, so that a reader's must follow even in the same second. */
     private final LongArray awaitsReader;
 
+    /** While it is, the leader lets no reader close a day. */
+    private final LongArray dateIsAGuess;
+
     /** {@code settledThrough} gives the last result that has been applied of a matching group. */
     public Closings(OmsState state, ChangeWriter changes, IntToLongFunction settledThrough) {
         venue = state.venue;
@@ -33,6 +36,7 @@ public final class Closings {
         this.settledThrough = settledThrough;
         lastSecond = state.sinceRules3.array(1);
         awaitsReader = state.sinceRules6.array(1);
+        dateIsAGuess = state.sinceRules7.array(1);
     }
 
     /** The third rules start in a group that has already written its opening. */
@@ -62,13 +66,12 @@ public final class Closings {
         return changes.ends();
     }
 
-    public boolean awaitsReader() {
-        return awaitsReader.get(0) != 0;
+    public boolean isDateAGuess() {
+        return dateIsAGuess.get(0) != 0;
     }
 
-    /** The whole second of the last closing, in milliseconds. */
-    public long lastMs() {
-        return 1_000 * lastSecond.get(0);
+    public void markDate(boolean guess) {
+        dateIsAGuess.set(0, guess ? 1 : 0);
     }
 
     private void markSettled(long timeMs) {

@@ -26,7 +26,6 @@ import io.kestrel.stream.Outboxes;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +69,6 @@ public final class MatchingLink {
     private final LongArray rules;
 
     final MatchingClocks clocks;
-    private final TradeDates[] dates = Stream.generate(TradeDates::new)
-            .limit(Instrument.MAX_MATCHING_GROUP + 1)
-            .toArray(TradeDates[]::new);
 
     private long cancelWork;
 
@@ -104,13 +100,8 @@ public final class MatchingLink {
             }
         }
         if (hasRules5(group) && receipt.timeMs() != 0) {
-            dates[group].onReceipt(receipt.firstSequence() + receipt.count() - 1, receipt.timeMs(), timeMs);
             clocks.onReceipt(group, receipt.count(), receipt.timeMs(), timeMs);
         }
-    }
-
-    public TradeDates datesOf(int group) {
-        return dates[group];
     }
 
     /** Has a group send a receipt, which shows its time. */

@@ -20,7 +20,8 @@ final class OldFiles {
                     "history",
                     "limits",
                     "repair-bus",
-                    "seal-requests" -> groups.requireInFile();
+                    "seal-requests",
+                    "set-time" -> groups.requireInFile();
             case "add-ledger" -> groups.requireInFileIfRunning();
             case "statement", "trace", "verify" -> groups.requireRecordedInFile();
             default -> {}

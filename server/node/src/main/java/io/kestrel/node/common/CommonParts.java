@@ -9,7 +9,6 @@ import io.kestrel.node.routes.Routes;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
-import io.kestrel.platform.Scratchpad;
 import io.kestrel.replication.raft.Replica;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.apply.MachineAdapter;
@@ -25,7 +24,6 @@ public record CommonParts(
         String group,
         Key key,
         Disk disk,
-        Scratchpad scratchpad,
         Replica replica,
         MachineAdapter adapter,
         Proposer proposer,

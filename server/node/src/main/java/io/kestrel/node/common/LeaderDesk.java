@@ -17,6 +17,7 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.machine.Receipt;
 import io.kestrel.replication.ReplicaView;
+import io.kestrel.replication.raft.GroupClock;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.apply.Applied;
@@ -25,6 +26,7 @@ import io.kestrel.stream.apply.Proposer;
 import io.kestrel.stream.serve.ResultRelay;
 import java.util.HashSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +43,7 @@ public final class LeaderDesk {
     private final String cluster;
     private final String group;
     private final ReplicaView replica;
+    private final GroupClock clock;
     private final MachineAdapter adapter;
     private final Proposer proposer;
     private final Pressures pressures;
@@ -58,6 +61,7 @@ public final class LeaderDesk {
         this.cluster = node.config().id();
         this.group = node.group();
         this.replica = node.replica();
+        this.clock = node.replica().clock();
         this.adapter = node.adapter();
         this.proposer = node.proposer();
         this.pressures = node.pressures();
@@ -126,7 +130,12 @@ public final class LeaderDesk {
         if (longestWaitMs < -RemoteClock.TOLERANCE_MS) {
             // This host's clock has stood still. The sender reads it afresh with its next fence.
             answer(session, stream, attempt, NodeMessage.Refusal.OUT_OF_ORDER);
-        } else if (block.count() == 0) {
+            return;
+        }
+        if (append.leastTimeMs() != 0 && adapter.inlet(stream).check(append.epoch()) == null) {
+            clock.onSender(stream, append.dateMs(), append.doubtMs(), Math.max(0, longestWaitMs));
+        }
+        if (block.count() == 0) {
             answer(session, stream, attempt, adapter.inlet(stream).check(append.epoch()));
         } else {
             int bytes = block.messages().capacity();
@@ -136,7 +145,8 @@ public final class LeaderDesk {
             // Receipts are timed by the last sequence that they confirm.
             long timedId =
                     receipts ? Receipt.lastSequenceIn(block) : block.last().id();
-            var entry = new LogCommand.Append(stream, append.epoch(), block, sendersMs, append.isTick());
+            var entry =
+                    new LogCommand.Append(stream, append.epoch(), block, sendersMs, append.isTick(), clock.laterMs());
             propose(session, entry, bytes, applied -> {
                 relay.ifPresent(early -> early.onApplied(adapter.inlet(stream), applied.refusal() != null));
                 if (applied.refusal() == null && session.scope() == Scope.NODE) {
@@ -214,6 +224,8 @@ public final class LeaderDesk {
                     control,
                     new LogCommand.StartReading(start.stream(), start.after()),
                     applied -> done.run());
+        } else if (control instanceof NodeMessage.SetTime) {
+            setTime(session, control);
         } else if (control instanceof NodeMessage.ChangeMembers) {
             proposeFor(
                     session,
@@ -223,6 +235,23 @@ public final class LeaderDesk {
         } else {
             done.run();
         }
+    }
+
+    private void setTime(CallerSession session, NodeMessage.Control control) {
+        OptionalLong movedMs = clock.takeSource();
+        if (movedMs.isEmpty()) {
+            session.send(new NodeMessage.Rejected(control.call(), clock.whyNoSource()));
+            return;
+        }
+        platform.log("an operator has moved the date by " + movedMs.getAsLong() + " ms");
+        program.onTimeSet();
+        var done = new NodeMessage.SetTime.Done(clock.timeMs(), movedMs.getAsLong());
+        proposeFor(
+                session,
+                control,
+                new LogCommand.Note(session.link.identity(), "set the time"),
+                applied -> session.send(
+                        new NodeMessage.Reply(control.call(), NodeMessage.SetTime.Done.CODEC.encode(done))));
     }
 
     /** A query changes nothing, so whatever goes wrong in one need cost nobody else anything. */

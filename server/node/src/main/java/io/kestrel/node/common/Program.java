@@ -50,6 +50,9 @@ public interface Program extends Routes.Router {
     /** Comes before any other proposal of a new leader. */
     default void onLeadWon() {}
 
+    /** An operator has had this leader take its source as the date. */
+    default void onTimeSet() {}
+
     /** The session has ended, or the lead has changed. */
     default void forget(CallerSession session) {}
 

@@ -22,7 +22,9 @@ public final class MatchingProgram implements Program {
     public MatchingProgram(CommonParts node) {
         this.node = node;
         room = new RoomWatch(node);
-        silences = new SilenceWatch(node.group(), node.replica(), node.proposer());
+        silences = new SilenceWatch(
+                node.group(), node.replica(), node.proposer(), node.replica().clock());
+        node.replica().clock().followSenders();
     }
 
     @Override

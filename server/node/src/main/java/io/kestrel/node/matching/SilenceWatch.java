@@ -6,6 +6,7 @@ import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.machine.MatchingCall;
 import io.kestrel.replication.ReplicaView;
+import io.kestrel.replication.raft.GroupClock;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.apply.Proposer;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ final class SilenceWatch {
     private final String group;
     private final ReplicaView replica;
     private final Proposer proposer;
+    private final GroupClock clock;
 
     /** By their orders streams, the watched groups that have not been heard since the last look. */
     private final Map<String, Integer> unheard = new HashMap<>();
@@ -37,7 +39,8 @@ final class SilenceWatch {
     private boolean mayHaveLoggedSilence;
     private boolean proposing;
 
-    SilenceWatch(String group, ReplicaView replica, Proposer proposer) {
+    SilenceWatch(String group, ReplicaView replica, Proposer proposer, GroupClock clock) {
+        this.clock = clock;
         this.group = group;
         this.replica = replica;
         this.proposer = proposer;
@@ -70,7 +73,7 @@ final class SilenceWatch {
             }
             meetThoseLeftOut(matching);
             if (matching.hasExpiries() && replica.hasRoom()) {
-                propose(new MatchingCall.Expire());
+                propose(new MatchingCall.Expire(clock.laterMs()));
             }
         }
         lookedNs = nowNs;

@@ -100,6 +100,16 @@ final class DeadlineClock {
             public boolean isTick() {
                 return isTick;
             }
+
+            @Override
+            public long dateMs() {
+                return node.replica().clock().timeMs();
+            }
+
+            @Override
+            public long doubtMs() {
+                return node.replica().clock().doubtMs();
+            }
         };
     }
 

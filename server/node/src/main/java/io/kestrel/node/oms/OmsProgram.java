@@ -24,6 +24,7 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Unconfirmed;
+import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.buffer.MessageBuffer;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class OmsProgram implements Program {
     private final MemorySurvey memory;
     private final DeadlineClock deadlines;
     private final HeldReplies replies;
+    private final ClosingDesk closings;
     private final LedgerVotes<Recorded.Point> releases = new LedgerVotes<>();
 
     /** By matching group. Every turn walks it by index, since an iterator would be garbage. */
@@ -71,6 +74,7 @@ public final class OmsProgram implements Program {
                 new Survey(platform, node.key()),
                 node.config());
         replies = new HeldReplies(node);
+        closings = new ClosingDesk(node);
         // Gateways read reports from followers.
         node.replica().serveFromFollowers();
         addIntakes();
@@ -134,8 +138,7 @@ public final class OmsProgram implements Program {
         } else if (Codec.isOfKind(command, OmsCall.TellReturns.class)) {
             replied.accept(Upkeep.NOTHING);
         } else if (Codec.isOfKind(command, OmsCall.CloseDays.class)) {
-            var close = (OmsCall.CloseDays) OmsCall.CODEC.decode(command);
-            node.call(OmsCall.CODEC.encode(new OmsCall.CloseDays(close.readerTimeMs())), replied);
+            closings.close(machine(), (OmsCall.CloseDays) OmsCall.CODEC.decode(command), replied);
         } else {
             node.call(entryFor(session, command), replied);
         }
@@ -149,6 +152,7 @@ public final class OmsProgram implements Program {
         }
         if (leading) {
             deadlines.poll(machine(), nowNs);
+            closings.logGuess(machine());
             input.poll(machine(), nowNs);
         }
     }
@@ -189,6 +193,7 @@ public final class OmsProgram implements Program {
 
     @Override
     public void onLeadWon() {
+        closings.logGuess(machine());
         deadlines.poll(machine(), node.platform().nanoTime());
     }
 
@@ -196,6 +201,12 @@ public final class OmsProgram implements Program {
     public void onLeadChanged() {
         batches.clear();
         replies.clear();
+        closings.onLeadChanged();
+    }
+
+    @Override
+    public void onTimeSet() {
+        closings.onTimeSet(machine());
     }
 
     @Override
@@ -247,12 +258,14 @@ public final class OmsProgram implements Program {
 
     @Override
     public List<String> alarms() {
-        return machine().alarms();
+        return Stream.concat(machine().alarms().stream(), closings.guess(machine()).stream())
+                .toList();
     }
 
     @Override
     public void measure(Readings out) {
         OmsMetrics.measure(machine(), out);
+        out.add(Metric.ALARM, "date_guessed", closings.guess(machine()).isPresent());
     }
 
     @Override

@@ -146,7 +146,7 @@ public final class FinalAudit {
         for (Input next : inputOf(group)) {
             expireAsLogged(matcher, sequence, results, actual);
             if (next.message != null) {
-                expire(matcher, sequence, next.timeMs, results);
+                expire(matcher, sequence, next.timeMs, next.timeMs, results);
             }
             sequence++;
             List<Result> caused = List.of();
@@ -160,6 +160,13 @@ public final class FinalAudit {
                 checkDeadline(request, next.message.request.deadlineMs, next.sendings);
                 request.deadlineMs =
                         asJudged(next.message.request.deadlineMs, next.sendings, cancelledAsLate.contains(sequence));
+                if (expiredOnArrivalByALaterDate(
+                        request,
+                        sequence,
+                        next.timeMs,
+                        actual.subList(Math.min(results.size(), actual.size()), actual.size()))) {
+                    request.expiryMs = 1;
+                }
                 matcher.completeAmend(request);
                 matcher.setTime(next.timeMs);
                 caused = matcher.apply(sequence, request, next.message.marked);
@@ -208,19 +215,34 @@ public final class FinalAudit {
     }
 
     /** No stream shows the times that a leader logs between blocks, so each is taken from the first result that it caused. */
-    private static void expireAsLogged(
-            ReferenceMatcher matcher, long sequence, List<Result> results, List<Result> actual) {
+    private void expireAsLogged(ReferenceMatcher matcher, long sequence, List<Result> results, List<Result> actual) {
         boolean more = true;
         while (more && results.size() < actual.size()) {
             Result next = actual.get(results.size());
-            more = next.sequence <= sequence && expire(matcher, sequence, next.timeMs, results);
+            more = next.sequence <= sequence && expire(matcher, sequence, next.timeMs, judgedDateMs(next), results);
         }
     }
 
+    private boolean expiredOnArrivalByALaterDate(Request order, long sequence, long timeMs, List<Result> toCome) {
+        return toCome.stream()
+                .takeWhile(result -> result.sequence <= sequence)
+                .filter(result -> result.account == order.account && result.request == order.number)
+                .limit(1)
+                .anyMatch(result -> result.timeMs == timeMs && judgedDateMs(result) > timeMs);
+    }
+
+    /** Orders expire by the latest date that is possible. That is later than their entry's only if some clock is wrong. */
+    private long judgedDateMs(Result result) {
+        return result.reason != CancelReason.EXPIRED || wiretap.allHaveKeptTrueTime()
+                ? result.timeMs
+                : Math.max(result.timeMs, accounts.get(result.account - 1).request(result.request).expiryMs);
+    }
+
     /** Returns whether any order has expired. */
-    private static boolean expire(ReferenceMatcher matcher, long sequence, long timeMs, List<Result> results) {
+    private static boolean expire(
+            ReferenceMatcher matcher, long sequence, long timeMs, long dateMs, List<Result> results) {
         matcher.setTime(timeMs);
-        List<Result> expired = matcher.expire(sequence);
+        List<Result> expired = matcher.expire(sequence, dateMs);
         expired.forEach(result -> result.timeMs = timeMs);
         return results.addAll(expired);
     }

@@ -259,16 +259,10 @@ public final class Exchange {
         }
     }
 
-    /** Lets every expiry pass, even by a matching node's clock that a fault has left far behind. */
+    /** Gives no further order an expiry, and lets those pass that have been given. */
     public void endExpiries() {
-        long latestMs = traders.endExpiries();
+        traders.endExpiries();
         world.runFor(Traders.LONGEST_LIFE_MS * World.MILLIS);
-        for (SimReplica replica : replicas) {
-            long behindMs = latestMs - replica.host().epochMillis();
-            if (behindMs > 0 && Streams.kind(replica.group()).equals("matching")) {
-                replica.host().jumpWallClock(behindMs);
-            }
-        }
     }
 
     /** Waits until everything sent has had all its effects, then checks them all. Every process must be running. */

@@ -96,10 +96,6 @@ public final class Operator {
         call(config.busOf(stream), false, BusCall.CODEC.encode(new BusCall.Register(stream, consumer, 1)), body -> {});
     }
 
-    public void closeDays(int omsGroup, long readerTimeMs) {
-        callOms(omsGroup, new OmsCall.CloseDays(readerTimeMs), OmsReply.DaysClosed.class, closed -> {});
-    }
-
     public void change(int omsGroup, OmsChange change) {
         if (change.setting().isPresent()) {
             Deque<OmsChange> queue = settings.computeIfAbsent(omsGroup, group -> new ArrayDeque<>());

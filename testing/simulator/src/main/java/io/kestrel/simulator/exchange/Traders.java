@@ -51,7 +51,6 @@ public final class Traders {
     private long pressureRefusals;
     private boolean allTerms;
     private boolean expiries;
-    private long latestExpiryMs;
 
     /** By the clock of the matching leader that last accepted a request. */
     private long venueMs;
@@ -80,7 +79,6 @@ public final class Traders {
             }
             if (expiries && venueMs != 0 && request.entersOrder() && world.chance(0.3)) {
                 request.expiryMs = venueMs + world.random().nextInt(LONGEST_LIFE_MS);
-                latestExpiryMs = Math.max(latestExpiryMs, request.expiryMs);
             }
             record.add(request);
         }
@@ -90,10 +88,8 @@ public final class Traders {
         expiries = true;
     }
 
-    /** Returns the latest that any order has. */
-    long endExpiries() {
+    void endExpiries() {
         expiries = false;
-        return latestExpiryMs;
     }
 
     List<Address> gateways() {
