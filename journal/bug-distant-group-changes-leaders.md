@@ -15,6 +15,14 @@ A late answer to an older probe could in theory still cause a handover.
 
 `aGroupThatIsAllFarAwayKeepsItsLeader` failed in all 13 phases without the fix.
 
+## A late word about the former leader
+
+`norDoesALateAnswerToAnOlderProbeMoveIt` failed at 420 ms each way once [the tick's](deadline-tick.md) extra messages had shifted its random draws. The leader crashed at 6,090 ms, and its successor led at 6,092.
+Matching said at 6,506 that it heard no leader, 6 ms before the news reached it. That word arrived at 6,926, long after the 300 ms in which a new leader discounts such words, and the successor handed over.
+
+The word had gone to the successor as well. A caller sends it only to members that it hears, so a leader that gets it is heard, and now leaves that caller out of the count.
+Naming the lost leader's term would not do, since a caller that is cut off from a new leader has an old term too. A word that happens to go only to a follower can still cause one handover.
+
 ## A frozen follower in a quiet venue
 
 The same work found a second stall. A logon waits until the chosen follower knows its account, and a follower was left only when another's stream was

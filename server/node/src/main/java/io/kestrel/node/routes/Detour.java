@@ -117,9 +117,11 @@ public final class Detour {
                         .thenComparingLong(heir -> gain(own, heir.getValue())));
     }
 
-    /** How many more of the cluster's processes a follower would serve. */
+    /** How many more of the cluster's processes a follower would serve. One that tells this node too that it is stranded hears it, and means an earlier leader. */
     private static long gain(Reach own, Reach theirs) {
-        return theirs.stranded().size()
+        return theirs.stranded().stream()
+                        .filter(caller -> !own.stranded().contains(caller))
+                        .count()
                 - own.callers().stream()
                         .filter(caller -> !theirs.callers().contains(caller))
                         .count();
