@@ -431,6 +431,19 @@ class KafkaClusterTest {
             test.ok("up");
 
             assertOnlyTheIdleConsumerIsBehind(test);
+            test.ok(Tapes.load(folder, 200, 2));
+            try (Cluster cluster = test.open()) {
+                KafkaBus bus = (KafkaBus) cluster.bus();
+                long lastId = cluster.status().stream(RESULTS).orElseThrow().lastId();
+                test.awaitStatus(
+                        RESULTS, now -> now.stream(RESULTS).orElseThrow().publishedId() >= lastId);
+                // The idle consumer needs nothing of the closed topic.
+                String sequel = bus.topicOf(RESULTS, TestCluster.PATIENCE);
+                assertThat(sequel).contains(".life-2-");
+                assertThat(StockConsumer.readAll(kafka.bootstrap(), sequel).id())
+                        .isGreaterThanOrEqualTo(lastId);
+            }
+            test.ok("verify");
         }
     }
 

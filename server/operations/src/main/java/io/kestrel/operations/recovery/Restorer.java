@@ -29,6 +29,7 @@ import io.kestrel.replication.folder.Transplant;
 import io.kestrel.replication.log.Envelope;
 import io.kestrel.stream.Positions;
 import io.kestrel.stream.Registry;
+import io.kestrel.stream.buffer.SegmentImport;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -180,6 +181,13 @@ public final class Restorer {
             Transplant.foundAnew(settings, disk, witness, head);
             return;
         }
+        var segments = new SegmentImport(disk, settings.groupStamp());
+        for (String stream : wiring.outputsOf(group)) {
+            if (keepsMessagesOf(stream, wiring)) {
+                backup.read(backup.published(stream), block -> segments.add(stream, block));
+            }
+        }
+        segments.finish();
         InputStream end = plan.losesData() && Streams.kind(group).equals("oms")
                 ? sealed(
                         LossyRestore.ENVELOPE, new LossyRestore(plan.revoked(), plan.claims(), cutoffOf(wiring, group)))
@@ -226,7 +234,12 @@ public final class Restorer {
                                 wiring.outputsOf(group).stream(),
                                 old.outputs().stream().map(Positions.Output::stream))
                         .distinct()
-                        .map(stream -> new Positions.Output(stream, plan.startOf(stream), plan.startOf(stream)))
+                        .map(stream -> new Positions.Output(
+                                stream,
+                                keepsMessagesOf(stream, wiring)
+                                        ? backup.published(stream).after()
+                                        : plan.startOf(stream),
+                                plan.startOf(stream)))
                         .toList(),
                 Stream.concat(old.revoked().stream(), plan.revoked().stream().filter(Identity::reachesReplicas))
                         .distinct()
@@ -236,6 +249,13 @@ public final class Restorer {
                 wiring.config().kafka().isEmpty() ? List.of() : registriesOf(wiring.outputsOf(group), old),
                 List.of(),
                 0);
+    }
+
+    /** A stream that goes on unbroken moves to a new Kafka topic, which must get all that a consumer may not have read. */
+    private boolean keepsMessagesOf(String stream, Wiring wiring) {
+        return !wiring.config().kafka().isEmpty()
+                && !plan.losesData()
+                && backup.published(stream).last().equals(plan.startOf(stream));
     }
 
     /** With these a leader gives a new Kafka the consumers' names before it trims. Before rules 4 only the manifest had them. */
