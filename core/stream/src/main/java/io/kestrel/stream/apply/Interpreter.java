@@ -172,16 +172,7 @@ final class Interpreter {
     }
 
     Image image() {
-        Image head = Image.of(positions().sealed());
-        Image body = machine.image();
-        boolean[] inBody = {false};
-        return chunk -> {
-            if (inBody[0]) {
-                return body.writeTo(chunk);
-            }
-            inBody[0] = !head.writeTo(chunk);
-            return true;
-        };
+        return Image.of(positions().sealed()).then(machine.image());
     }
 
     /** Loads the rest of an image into a new interpreter. */
