@@ -55,6 +55,6 @@ final class StandingTrades {
                 ? lost
                 : new Position(
                         lost.id(),
-                        List.of(lost, restores, rows.hidden()).toString().hashCode());
+                        List.of(lost, restores, rows.hidden(1)).toString().hashCode());
     }
 }

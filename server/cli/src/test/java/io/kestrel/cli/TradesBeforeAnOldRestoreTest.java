@@ -2,8 +2,8 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
 import io.kestrel.protocol.Outcome;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -35,7 +35,9 @@ class TradesBeforeAnOldRestoreTest {
 
             try (Cluster cluster = local.open()) {
                 var api = new TestApi(local, cluster);
-                Await.until(TestCluster.PATIENCE, () -> api.get("trades?symbol=I1&limit=1", 1).join().statusCode() == 200);
+                Await.until(
+                        TestCluster.PATIENCE,
+                        () -> api.get("trades?symbol=I1&limit=1", 1).join().statusCode() == 200);
                 assertThat(api.get("trades?symbol=I1&limit=1", 1).join().body()).contains("\"price\":\"200\"");
                 for (String call : List.of("trades?symbol=I1", "candles?symbol=I1&interval=1h", "tickers?symbol=I1")) {
                     HttpResponse<String> refusal = api.get(call, 1).join();

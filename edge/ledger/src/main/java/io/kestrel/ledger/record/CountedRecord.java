@@ -5,11 +5,13 @@ import io.kestrel.protocol.Cutoff.Kind;
 import io.kestrel.protocol.Cutoff.Range;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Streams;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,19 +25,20 @@ public final class CountedRecord implements RecordSource {
     private static final Set<Kind> NOT_IN_STATEMENTS = EnumSet.of(Kind.UNKNOWN, Kind.EMPTY);
 
     private final RecordSource rows;
-    private final List<Range> hidden = new ArrayList<>();
+    private final Set<Kind> kinds;
+
+    /** Newest first. */
+    private final List<RecordedCutoff> cutoffs = new ArrayList<>();
 
     /** Every stream ends here at the latest. */
     private final long endId;
 
     private CountedRecord(RecordSource rows, Set<Kind> kinds, int newestGeneration, long endId) {
         this.rows = rows;
+        this.kinds = kinds;
         this.endId = endId;
         for (int generation = newestGeneration; generation > 1; generation--) {
-            RecordedCutoff.read(this, generation).stream()
-                    .flatMap(recorded -> recorded.cutoff().ranges().stream())
-                    .filter(range -> kinds.contains(range.kind()) && range.afterId() < range.lastId())
-                    .forEach(hidden::add);
+            RecordedCutoff.read(this, generation).ifPresent(cutoffs::add);
         }
     }
 
@@ -59,9 +62,12 @@ public final class CountedRecord implements RecordSource {
         return Generations.of(rows.lastId(Cutoff.STREAM));
     }
 
-    /** The newest cutoff's come first. */
-    public List<Range> hidden() {
-        return List.copyOf(hidden);
+    /** The ranges that it hides of the first so many groups. Those of one group are enough to tell two views apart. */
+    public List<Range> hidden(int omsGroups) {
+        return IntStream.rangeClosed(1, omsGroups)
+                .boxed()
+                .flatMap(group -> Stream.concat(rangesOf(Streams.changes(group)), rangesOf(Streams.trades(group))))
+                .toList();
     }
 
     /** Whether it hides all the IDs after one, through another. */
@@ -137,11 +143,15 @@ public final class CountedRecord implements RecordSource {
     }
 
     private Optional<Range> rangeWith(String stream, long id) {
-        return hidden.stream().filter(range -> range.contains(stream, id)).findFirst();
+        return rangesOf(stream)
+                .filter(range -> range.afterId() < id && id <= range.lastId())
+                .findFirst();
     }
 
     private Stream<Range> rangesOf(String stream) {
-        return hidden.stream().filter(range -> range.stream().equals(stream));
+        return cutoffs.stream()
+                .flatMap(cutoff -> cutoff.rangesOf(stream))
+                .filter(range -> kinds.contains(range.kind()) && range.afterId() < range.lastId());
     }
 
     /** No row confirms a checksum there. */

@@ -8,6 +8,8 @@ import io.kestrel.protocol.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A {@link Cutoff} as it is read from the opening of its generation, which is dated {@code timeMs}. */
 public record RecordedCutoff(int generation, long timeMs, Cutoff cutoff) {
@@ -37,12 +39,37 @@ public record RecordedCutoff(int generation, long timeMs, Cutoff cutoff) {
         return record.lastId(Cutoff.STREAM) > startId + linesAfter(changes(record, startId, 1));
     }
 
-    /** How many order-management groups the venue had then. */
+    /** A group that the restore did not know has no past, even if a ledger returns with rows of an earlier group of that number. */
+    Stream<Cutoff.Range> rangesOf(String stream) {
+        return Streams.source(stream) <= omsGroups()
+                ? cutoff.ranges().stream().filter(range -> range.stream().equals(stream))
+                : Stream.of(Cutoff.Kind.EMPTY, Cutoff.Kind.UNDONE)
+                        .map(kind -> new Cutoff.Range(stream, 0, Generations.start(generation), kind));
+    }
+
+    /** How many order-management groups the restore knew of. */
     public int omsGroups() {
         return cutoff.ranges().stream()
                 .mapToInt(range -> Streams.source(range.stream()))
                 .max()
                 .orElseThrow();
+    }
+
+    /** The same, or more if a source has earlier rows of further groups, up to so many. */
+    public int omsGroupsBefore(RecordSource record, int mostGroups) {
+        long startId = Generations.start(generation);
+        return IntStream.rangeClosed(omsGroups() + 1, mostGroups)
+                .filter(group -> hasRowsBefore(record, Streams.changes(group), startId))
+                .max()
+                .orElse(omsGroups());
+    }
+
+    private static boolean hasRowsBefore(RecordSource record, String stream, long lastId) {
+        Piece piece = record.read(stream, 0);
+        while (piece instanceof Piece.Missing missing && missing.gap().to().id() < lastId) {
+            piece = record.read(stream, missing.gap().to().id());
+        }
+        return piece instanceof Piece.Held;
     }
 
     private static int linesAfter(List<Change> first) {

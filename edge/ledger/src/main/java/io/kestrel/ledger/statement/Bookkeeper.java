@@ -141,7 +141,7 @@ public final class Bookkeeper {
         int generation = CountedRecord.newestGeneration(rows);
         boolean posted = generation == 1 || RecordedCutoff.isPastIn(rows, generation);
         CountedRecord now = CountedRecord.forStatements(rows);
-        if (counted != null && !counted.hidden().equals(now.hidden())) {
+        if (counted != null && !counted.hidden(1).equals(now.hidden(1))) {
             startOver();
         }
         counted = now;
@@ -188,7 +188,7 @@ public final class Bookkeeper {
             Volume.Summary volume = volumes.summary(number);
             if (volume.resumable() && volume.end().seenTradeId() <= lastSoundTradeId) {
                 Volume.Notes found = volumes.notes(number);
-                if (!found.holdFor(record.hidden())) {
+                if (!found.holdFor(record.hidden(omsGroups))) {
                     continue;
                 }
                 Optional<Position> change =
@@ -220,7 +220,7 @@ public final class Bookkeeper {
                 volumeEvents,
                 shelf,
                 absences,
-                record.hidden(),
+                record.hidden(omsGroups),
                 volumes.through(number),
                 notes);
         return scribe;

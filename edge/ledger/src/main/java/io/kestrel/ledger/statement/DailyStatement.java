@@ -11,11 +11,13 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A day of each holding: its opening balance, its entries and its closing balance. */
@@ -82,44 +84,54 @@ public final class DailyStatement {
      * @return why a day that is not over stops short of what has been posted, or empty
      */
     public String write(RecordSource ledgers, List<Daybook> daybooks, int omsGroups, int account, Closer closer) {
+        List<Supplier<String>> ways = new ArrayList<>();
         boolean wholeMinutes = day.startMs() % Draft.MINUTE_MS == 0 && day.endMs() % Draft.MINUTE_MS == 0;
-        gaveLines = false;
-        try {
-            return RecordView.withAny(
-                    ledgers,
-                    wholeMinutes ? daybooks : List.of(),
-                    omsGroups,
-                    readings -> write(readings, account, closer));
-        } catch (KestrelException | IllegalArgumentException refusal) {
-            if (gaveLines || !day.isFinished() || !writeAsBeforeARestore(ledgers, account)) {
-                throw refusal;
+        ways.add(() -> RecordView.withAny(
+                ledgers, wholeMinutes ? daybooks : List.of(), omsGroups, readings -> write(readings, account, closer)));
+        // A restore may leave out rows with which the day had been proved, since it could not see them. The day then
+        // stays what it was
+        // before that restore. Generations run one after another, so two of them cannot disagree about a midnight.
+        for (RecordedCutoff restore : day.isFinished() ? restoresAfterTheDay(ledgers) : List.<RecordedCutoff>of()) {
+            int groupsThen = restore.omsGroupsBefore(ledgers, omsGroups);
+            if (groupsThen > restore.omsGroups()) {
+                // The later views would give the day without the groups that this restore has overlooked.
+                ways.clear();
             }
-            return "";
+            ways.add(() -> write(
+                    () -> RecordView.before(restore.generation(), ledgers, groupsThen),
+                    account,
+                    () -> "a restore has followed it"));
         }
+        return writeTheFirstOf(ways);
     }
 
-    /**
-     * A restore may leave out rows with which a day had been proved, since it could not see them. The day then stays what it was before
-     * that restore. Generations run one after another, so two of them cannot disagree about a midnight.
-     */
-    private boolean writeAsBeforeARestore(RecordSource ledgers, int account) {
-        for (int generation = CountedRecord.newestGeneration(ledgers); generation > 1; generation--) {
-            Optional<RecordedCutoff> restore = RecordedCutoff.read(ledgers, generation);
-            if (restore.isPresent() && restore.get().timeMs() < day.endMs()) {
-                break;
-            }
+    /** Newest first, and whether or not a later one hides it. */
+    private List<RecordedCutoff> restoresAfterTheDay(RecordSource ledgers) {
+        return IntStream.iterate(
+                        CountedRecord.newestGeneration(ledgers),
+                        generation -> generation > 1,
+                        generation -> generation - 1)
+                .mapToObj(generation -> RecordedCutoff.read(ledgers, generation))
+                .flatMap(Optional::stream)
+                .takeWhile(restore -> restore.timeMs() >= day.endMs())
+                .toList();
+    }
+
+    /** If none proves the day, it fails as the first did. */
+    private String writeTheFirstOf(List<Supplier<String>> ways) {
+        List<RuntimeException> refusals = new ArrayList<>();
+        gaveLines = false;
+        for (Supplier<String> way : ways) {
             try {
-                if (restore.isPresent()
-                        && writeUnlessInDoubt(RecordView.before(restore.get(), ledgers), account, true).written) {
-                    return true;
-                }
-            } catch (KestrelException | IllegalArgumentException unproved) {
+                return way.get();
+            } catch (KestrelException | IllegalArgumentException refusal) {
                 if (gaveLines) {
-                    throw unproved;
+                    throw refusal;
                 }
+                refusals.add(refusal);
             }
         }
-        return false;
+        throw refusals.get(0);
     }
 
     private String write(Supplier<RecordView> readings, int account, Closer closer) {

@@ -37,7 +37,7 @@ public final class PastListings {
                                 .map(listed -> listed.instrument())
                                 .toList());
             }
-            reading.counted.hidden().stream()
+            reading.counted.hidden(1).stream()
                     .filter(range -> range.stream().equals(Streams.changes(1)) && range.kind() == Cutoff.Kind.UNKNOWN)
                     .forEach(range -> past.addLeftOut(ledgers, range));
             return past;

@@ -3,7 +3,6 @@ package io.kestrel.ledger.statement;
 import io.kestrel.client.KestrelException;
 import io.kestrel.ledger.record.CountedRecord;
 import io.kestrel.ledger.record.RecordSource;
-import io.kestrel.ledger.record.RecordedCutoff;
 import io.kestrel.protocol.Streams;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,9 +39,8 @@ final class RecordView {
     }
 
     /** As it stood before a restore. No daybook is of that. */
-    static RecordView before(RecordedCutoff restore, RecordSource rows) {
-        return new RecordView(
-                CountedRecord.forStatementsBefore(restore.generation(), rows), List.of(), restore.omsGroups());
+    static RecordView before(int generation, RecordSource rows, int omsGroups) {
+        return new RecordView(CountedRecord.forStatementsBefore(generation, rows), List.of(), omsGroups);
     }
 
     private RecordView(CountedRecord ledgers, List<Daybook> daybooks, int omsGroups) {

@@ -582,7 +582,7 @@ final class Replay {
                     "the balances depend on what followed ID " + gap.from().id() + " of " + stream
                             + " before a restore, and no ledger that could be read says which of that counts."
                             + " Start every ledger. If that does not help, restore the record from a backup that was taken after that restore."
- + " If 0.6.0 or earlier made it, empty any ledger that has rows inside the others' gap",
+                            + " If 0.6.0 or earlier made it, empty any ledger that has rows inside the others' gap",
                     true);
         } else {
             lack = new Lack(

@@ -40,7 +40,7 @@ record Shortcut(Daybook daybook, int group, Catalogue catalogue) {
         Catalogue catalogue = Catalogue.CODEC.decode(daybook.ask(group, new Daybook.GetCatalogue(Long.MAX_VALUE)));
         return catalogue.revision() == Daybook.REVISION
                         && catalogue.omsGroups() == omsGroups
-                        && catalogue.hidden().equals(record.hidden())
+                        && catalogue.hidden().equals(record.hidden(omsGroups))
                         && has(record, Streams.changes(group), catalogue.change())
                         && has(record, Streams.trades(group), catalogue.trade())
                 ? Optional.of(new Shortcut(daybook, group, catalogue))

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.ledger.record.CutoffPlanner;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -119,6 +121,31 @@ class LostRowsTest {
         assertThatThrownBy(() -> statement(without((stream, id) -> id == Generations.start(2) + 2), MONDAY))
                 .hasMessageContaining("which of that counts")
                 .hasMessageContaining("restore the record");
+    }
+
+    @Test
+    void aGroupThatARestoreOverlookedIsInTheDaysBeforeItAndNotInItsOwn() {
+        venue = venueOf(2);
+        ModelVenue.State backup = venue.save();
+        venue.match(3, 1);
+        nextDay();
+        List<DailyStatement.Line> monday = statement(whole(), MONDAY);
+        Map<String, Position> known = new HashMap<>(backup.ends);
+        known.keySet().removeIf(stream -> stream.endsWith("2"));
+        venue.match(3, 4);
+        venue.settleAll();
+        venue.restore(
+                backup,
+                CutoffPlanner.ofRestore(whole(), known, new CutoffPlanner.Ends(Map.of(), false), 2)
+                        .ranges());
+        nextDay();
+
+        assertThat(statement(whole(), MONDAY)).isEqualTo(monday);
+        assertThat(statement(whole(), MONDAY.plusDays(1)))
+                .isNotEmpty()
+                .isEqualTo(statement(
+                        without((stream, id) -> stream.endsWith("2") && id <= Generations.start(2)),
+                        MONDAY.plusDays(1)));
     }
 
     @Test

@@ -171,14 +171,16 @@ final class ModelVenue {
         nowMs = resumeMs;
     }
 
-    /** A release up to 0.6.0 gives no ranges. */
+    /** A release up to 0.6.0 gives no ranges. A group that they do not name is added again. */
     void restore(State backup, List<Cutoff.Range> cutoff) {
         startGeneration(backup);
         state.resultId = Generations.start(generation);
         state.fills.clear();
         eachGroup().forEach(group -> {
             state.settled.put(group, state.resultId);
-            open(group, Change.Cause.RESTORE, group == 1 ? cutoff : List.of());
+            boolean known =
+                    cutoff.isEmpty() || cutoff.stream().anyMatch(range -> Streams.source(range.stream()) == group);
+            open(group, known ? Change.Cause.RESTORE : Change.Cause.START, group == 1 ? cutoff : List.of());
         });
     }
 
