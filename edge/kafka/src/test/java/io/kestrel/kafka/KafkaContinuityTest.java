@@ -9,7 +9,9 @@ import io.kestrel.kafka.broker.Topics;
 import io.kestrel.kafka.publish.Stranger;
 import io.kestrel.kafka.topic.TopicAudit;
 import io.kestrel.protocol.BusCall;
-import io.kestrel.testkit.KnownBug;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.time.Duration;
+import java.util.stream.LongStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +77,31 @@ class KafkaContinuityTest extends KafkaScenario {
         assertThat(bus.audit(STREAM, TIMEOUT).fault().orElseThrow()).contains("lacks IDs 101 to 102");
 
         publish(leader, 200);
-        KnownBug.expectFailure("N7", "[previous ID]", () -> assertTopicIsHistoryThrough(200));
+        try (var manual = new ManualConsumer(kafka.bootstrap(), topic, groupOf("risk"), 0, TIMEOUT)) {
+            assertThat(manual.readThrough(200)).isEqualTo(idsFrom(1, 200));
+        }
+    }
+
+    @Test
+    void theManualsConsumerCommitsNothingPastADelayedBatchAndGoesOnOnceTheGapIsFilled() {
+        publishAndStop(1, 100);
+        register("risk");
+        Stranger.writeDelayed(kafka.bootstrap(), topic, HISTORY.block(150, 155), 1);
+        try (var manual = new ManualConsumer(kafka.bootstrap(), topic, groupOf("risk"), 0, Duration.ofSeconds(1))) {
+            assertThatThrownBy(() -> manual.readThrough(200)).hasMessage("missing IDs after 100");
+        }
+        assertThat(cursorOf("risk")).isEqualTo(100);
+
+        try (var manual = new ManualConsumer(kafka.bootstrap(), topic, groupOf("risk"), 100, TIMEOUT)) {
+            manual.poll();
+            publish(leader(2), 200);
+            assertThat(manual.readThrough(200)).isEqualTo(idsFrom(101, 200));
+        }
+        assertThat(cursorOf("risk")).isEqualTo(200);
+    }
+
+    private static List<Long> idsFrom(long first, long last) {
+        return LongStream.rangeClosed(first, last).boxed().toList();
     }
 
     @Test
@@ -101,6 +127,8 @@ class KafkaContinuityTest extends KafkaScenario {
         Brokers.await(
                 admin.deleteRecords(Map.of(settings.partition(STREAM), all)).all());
         Stranger.writeDelayed(kafka.bootstrap(), topic, HISTORY.block(150, 155), 1);
+        assertThatThrownBy(() -> readThrough(bus.read(STREAM, Chain.after(100)), 100, 101))
+                .hasMessageContaining("lacks IDs 101 to 150");
 
         Leader next = node(1, 2);
         next.trimmedId = 100;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.StreamConsumer;
 import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.protocol.BusCall;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -106,7 +105,7 @@ class KafkaLostOffsetsTest extends LoneBrokerScenario {
     }
 
     @Test
-    void aResetThatALeaderHasSeenIsMadeAgain() throws IOException {
+    void offsetsThatArePutBackFromACopyHoldUntilOurResetIsRun() throws IOException {
         register("seen");
         commitOffset("seen", offsetAfterId0 + 80);
         assertThat(firstLookOf(2)).contains(new BusCall.Cursor("seen", 80));
@@ -117,10 +116,11 @@ class KafkaLostOffsetsTest extends LoneBrokerScenario {
         restartWithCopiesOf(OFFSETS);
 
         assertThat(firstLookOf(4)).map(BusCall.Cursor::consumer).contains("seen");
-        KnownBug.expectFailure(
-                "K19",
-                "but was: 80L",
-                () -> assertThat(idBeforeFirstRecordOf("seen")).isEqualTo(20));
+        assertThat(idBeforeFirstRecordOf("seen")).isEqualTo(80);
+        assertThat(cursorOf("seen")).isEqualTo(80);
+
+        bus.reset(STREAM, "seen", 20, TIMEOUT);
+        assertThat(idBeforeFirstRecordOf("seen")).isEqualTo(20);
     }
 
     @Test

@@ -47,6 +47,11 @@ public final class BatchHeaders {
         return meant.equals(at(record.offset())) ? Origin.PLACED : Origin.UNKNOWN;
     }
 
+    /** Whether its batch lies elsewhere than its publisher meant it to. Empty unless the record ends a batch. */
+    static Optional<Boolean> isMisplaced(ConsumerRecord<?, ?> record) {
+        return epochOf(record, "").map(epoch -> originOf(record) == Origin.UNKNOWN);
+    }
+
     public static Header movedTo(TopicName sequel) {
         return new RecordHeader(MOVED, sequel.toString().getBytes(StandardCharsets.UTF_8));
     }

@@ -101,6 +101,16 @@ public final class Probe implements AutoCloseable {
         return found.stream().findFirst();
     }
 
+    /** Whether the batch at this offset was meant for another, as one that was delayed is. */
+    boolean isMisplaced(TopicPartition partition, long offset) {
+        List<Boolean> found = new ArrayList<>();
+        scan(partition, offset, stableOffset(partition), record -> {
+            BatchHeaders.isMisplaced(record).ifPresent(found::add);
+            return found.isEmpty();
+        });
+        return found.contains(true);
+    }
+
     /** Where the stream goes on, if a closing record lies in this range. */
     public Optional<TopicName> sequel(TopicPartition partition, long fromOffset, long endOffset) {
         List<TopicName> found = new ArrayList<>();

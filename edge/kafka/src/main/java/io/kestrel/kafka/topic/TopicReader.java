@@ -235,7 +235,8 @@ public final class TopicReader implements AutoCloseable {
             TopicSeries series =
                     TopicSeries.of(probe, brokers.listing().recent().series(stream));
             if (probe.last(partition, next.offset()).isPresent()
-                    || series.trimmed().id() < next.after().id()) {
+                    || series.trimmed().id() < next.after().id()
+                    || probe.isMisplaced(partition, next.offset())) {
                 throw new KestrelException(partition.topic() + " lacks IDs " + (chain.lastId() + 1) + " to "
                         + next.after().id());
             }
