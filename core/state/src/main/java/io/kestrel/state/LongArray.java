@@ -2,7 +2,14 @@ package io.kestrel.state;
 
 /** A growable array of longs. */
 public final class LongArray extends Region {
+    private static final int MOST_COUNT_WORDS = 2048;
+
     LongArray() {}
+
+    @Override
+    boolean holdsCounts() {
+        return words() <= MOST_COUNT_WORDS;
+    }
 
     public int length() {
         return words();

@@ -103,9 +103,17 @@ public final class Memory {
         long digest = 0;
         for (int i = 0; i < layouts.arrays().size(); i++) {
             Region array = layouts.arrays().get(i);
-            digest = HashIndex.mix(digest + layouts.digestOf(array) + array.header);
+            digest = HashIndex.mix(digest + layouts.digestOf(array) + array.header());
         }
         return digest;
+    }
+
+    /**
+     * Whether no bit has flipped in the counters, the settings or the numbers of records. A node reports those by itself, with no
+     * majority to compare them.
+     */
+    public boolean areCountsIntact() {
+        return layouts.arrays().stream().allMatch(Region::areCountsIntact);
     }
 
     /** Rises whenever an array may have moved. It differs between replicas. */

@@ -40,7 +40,7 @@ final class MemoryImage implements Image {
             throw new IllegalStateException("the previous image has not been read to its end");
         }
         for (Region array : arrays) {
-            head.putInt(array.words()).putLong(layouts.digestOf(array)).putLong(array.header);
+            head.putInt(array.words()).putLong(layouts.digestOf(array)).putLong(array.header());
             Shadow shadow = requireNonNull(array.shadow);
             shadow.start(unswept.size());
             unswept.add(shadow);
@@ -90,7 +90,7 @@ final class MemoryImage implements Image {
             expect("array length", length, array.words());
             array.chosenDigest = buffer.getLong();
             array.fullDigest = array.chosenDigest;
-            array.header = buffer.getLong();
+            array.setHeader(buffer.getLong());
             array.parity = 0;
             missingWords += length;
         }
@@ -112,7 +112,7 @@ final class MemoryImage implements Image {
             missingWords -= count;
         }
         if (Checks.ON) {
-            arrays.forEach(array -> array.checks().onRestored((int) array.header));
+            arrays.forEach(array -> array.checks().onRestored((int) array.header()));
         }
     }
 

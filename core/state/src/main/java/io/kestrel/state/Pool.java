@@ -44,11 +44,12 @@ public final class Pool extends Region {
 
     /** For a caller that writes every field. */
     public int allocateUncleared() {
+        long header = header();
         int record = (int) header;
         if (Checks.ON) {
             checks().onAllocated(record);
         }
-        header = (header & -ONE_RECORD) + ONE_RECORD + get(record, 0);
+        setHeader((header & -ONE_RECORD) + ONE_RECORD + get(record, 0));
         if (record == NONE) {
             record = limit();
             growTo(words() + recordWords);
@@ -58,8 +59,9 @@ public final class Pool extends Region {
 
     /** Overwrites field 0 and leaves the others until the record is used again. */
     public void free(int record) {
+        long header = header();
         set(record, 0, header & (ONE_RECORD - 1));
-        header = (header & -ONE_RECORD) - ONE_RECORD + record;
+        setHeader((header & -ONE_RECORD) - ONE_RECORD + record);
         likelyNext[size() & (likelyNext.length - 1)] = record;
         if (Checks.ON) {
             checks().onFreed(record);
@@ -109,7 +111,7 @@ public final class Pool extends Region {
 
     /** The records in use. */
     public int size() {
-        return (int) (header >>> Integer.SIZE);
+        return (int) (header() >>> Integer.SIZE);
     }
 
     /** One more than the highest reference ever given out. */

@@ -17,19 +17,19 @@ public abstract class RecordSlab extends Slab {
 
     /** The record that was freed last, as it was left, or else a new one. */
     protected final int allocate(int recordBytes) {
-        int record = (int) header;
+        int record = (int) header();
         if (record == Pool.NONE) {
             return append(recordBytes);
         }
         if (Checks.ON) {
             checks().onAllocated(record);
         }
-        header += ONE_RECORD - record + Fields.getInt(base() + (long) record * recordBytes, 0);
+        setHeader(header() + ONE_RECORD - record + Fields.getInt(base() + (long) record * recordBytes, 0));
         return record;
     }
 
     private int append(int recordBytes) {
-        header += ONE_RECORD;
+        setHeader(header() + ONE_RECORD);
         long bytes = lengthBytes();
         growBytes(bytes + recordBytes);
         return (int) (bytes / recordBytes);
@@ -37,9 +37,9 @@ public abstract class RecordSlab extends Slab {
 
     /** Overwrites the record's first int, at an address from {@link #edit}, and leaves the rest. */
     protected final void free(int record, long at) {
-        long old = header;
+        long old = header();
         putInt(at, 0, (int) old);
-        header = (old & -ONE_RECORD) - ONE_RECORD + record;
+        setHeader((old & -ONE_RECORD) - ONE_RECORD + record);
         if (Checks.ON) {
             checks().onFreed(record);
         }
@@ -47,6 +47,6 @@ public abstract class RecordSlab extends Slab {
 
     /** The records in use. */
     public final int size() {
-        return (int) (header >>> Integer.SIZE);
+        return (int) (header() >>> Integer.SIZE);
     }
 }

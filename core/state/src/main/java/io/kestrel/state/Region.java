@@ -45,7 +45,10 @@ abstract class Region {
     long fullDigest;
 
     /** One word of state that changes too often to be kept among the others. An image takes it at its start. */
-    long header;
+    private long header;
+
+    /** The same going by its changes, as {@link #parity} is for the words. */
+    private long headerCopy;
 
     /** All its words XORed together, going by the writes. A bit that flips by itself is missing from this. */
     long parity;
@@ -71,6 +74,25 @@ abstract class Region {
 
     final Checks checks() {
         return requireNonNull(checks);
+    }
+
+    final long header() {
+        return header;
+    }
+
+    final void setHeader(long value) {
+        headerCopy ^= header ^ value;
+        header = value;
+    }
+
+    /** Whether what {@link Memory#areCountsIntact} covers of this array is as it was written. */
+    final boolean areCountsIntact() {
+        return header == headerCopy && (!holdsCounts() || parityOf(0, words) == parity);
+    }
+
+    /** Whether its words are counters or settings, and few enough to be read for each report of them. */
+    boolean holdsCounts() {
+        return false;
     }
 
     final int words() {
