@@ -16,14 +16,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.agrona.DirectBuffer;
 
 /**
- * Has replicas check the proofs of a process that lacks the cluster's secret. Any replica will do, so each idle one is sent a batch, and
+ * Has replicas check the proofs of a process that lacks the cluster's secret. Any replica that knows the revocations will do, so each idle one is sent a batch, and
  * leaders only while no follower answers. Any thread may ask; the rest is for the loop. Each question holds a connection, which bounds them.
  */
 public final class Vouchers {
@@ -33,7 +35,13 @@ public final class Vouchers {
     private static final long PATIENCE_NS = 4_000_000_000L;
     private static final String UNANSWERED = "busy: no replica answers, so this process " + NodeStatus.CANNOT_TELL;
 
-    private record Question(Proof proof, boolean needsCurrent, long askedNs, CompletableFuture<DirectBuffer> welcome) {}
+    /** Less than {@code status} waits, which would otherwise take this process for dead. */
+    private static final long HASTE_NS = 250_000_000;
+
+    private static final String LEADERLESS =
+            "busy: no replica hears a leader, so this process " + NodeStatus.CANNOT_TELL;
+
+    private record Question(Proof proof, boolean patient, long askedNs, CompletableFuture<DirectBuffer> welcome) {}
 
     private static final class Voucher {
         final GroupLink group;
@@ -61,6 +69,8 @@ public final class Vouchers {
     private final Deque<Question> waiting = new ArrayDeque<>();
     /** Oldest first. Answered ones are dropped from the front. */
     private final Deque<Question> open = new ArrayDeque<>();
+    /** Those that are not patient, and that a replica could not answer. */
+    private final Set<Question> doubted = new LinkedHashSet<>();
 
     public Vouchers(Platform platform, Executor loop, Key key) {
         this.platform = platform;
@@ -77,12 +87,12 @@ public final class Vouchers {
     /**
      * Fails with a {@link MalformedException}.
      *
-     * @param needsCurrent whether only a replica that knows of every retired secret is to be believed
+     * @param patient whether to wait out an election, once a replica has said that it hears no leader
      */
-    public CompletableFuture<DirectBuffer> ask(Proof proof, boolean needsCurrent) {
+    public CompletableFuture<DirectBuffer> ask(Proof proof, boolean patient) {
         var welcome = new CompletableFuture<DirectBuffer>();
         loop.execute(() -> {
-            Question question = new Question(proof, needsCurrent, platform.nanoTime(), welcome);
+            Question question = new Question(proof, patient, platform.nanoTime(), welcome);
             waiting.add(question);
             open.add(question);
         });
@@ -97,6 +107,9 @@ public final class Vouchers {
                 welcome.completeExceptionally(new MalformedException(UNANSWERED));
             }
         }
+        if (!doubted.isEmpty()) {
+            refuseWhatNoneCanTell(nowNs);
+        }
         while (!waiting.isEmpty() && waiting.getFirst().welcome.isDone()) {
             waiting.remove();
         }
@@ -104,6 +117,15 @@ public final class Vouchers {
             deal(nowNs);
         }
         return false;
+    }
+
+    private void refuseWhatNoneCanTell(long nowNs) {
+        for (Question question : doubted) {
+            if (nowNs - question.askedNs > HASTE_NS) {
+                question.welcome.completeExceptionally(new MalformedException(LEADERLESS));
+            }
+        }
+        doubted.removeIf(question -> question.welcome.isDone());
     }
 
     private void deal(long nowNs) {
@@ -151,9 +173,11 @@ public final class Vouchers {
         for (int i = 0; i < voucher.batch.size(); i++) {
             Question question = voucher.batch.get(i);
             NodeMessage.Verdict verdict = answer.verdicts().get(i);
-            // One that is behind may also lack the newest secret.
-            if (!answer.current() && (question.needsCurrent || verdict.refusal().startsWith("other cluster"))) {
+            if (!answer.current()) {
                 waiting.addFirst(question);
+                if (!question.patient) {
+                    doubted.add(question);
+                }
             } else if (verdict.refusal().isEmpty()) {
                 question.welcome.complete(Writer.copyOf(verdict.welcome()));
             } else {

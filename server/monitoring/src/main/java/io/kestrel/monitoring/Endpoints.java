@@ -120,7 +120,14 @@ public final class Endpoints {
             throw new MalformedException("send a metrics key as a bearer token");
         }
         String token = authorization.substring(BEARER.length());
-        Identity caller = issuer.verify(token);
+        Identity caller;
+        try {
+            caller = issuer.verify(token);
+        } catch (MalformedException refusal) {
+            // If no replica can check the key, this process may know why.
+            String cause = KeyCheck.isTemporary(refusal) ? vetting.apply(ANYONE) : "";
+            throw cause.isEmpty() ? refusal : new MalformedException(cause);
+        }
         String objection =
                 READERS.contains(caller.scope()) ? vetting.apply(caller) : "this needs a metrics, read or admin key";
         if (objection.isEmpty()) {

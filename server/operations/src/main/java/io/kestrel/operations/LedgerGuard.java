@@ -17,6 +17,9 @@ final class LedgerGuard {
     /** Long, because a ledger that does not answer is taken to hold no rows. */
     private static final Duration ANSWER = Duration.ofMinutes(10);
 
+    /** Longer than a ledger waits for a replica to check the key, which is longer than {@code status} waits. */
+    private static final Duration HANDSHAKE = Duration.ofSeconds(6);
+
     private final Cluster cluster;
 
     LedgerGuard(Cluster cluster) {
@@ -24,7 +27,7 @@ final class LedgerGuard {
     }
 
     void requireAnotherCopyOf(NodeConfig ledger) throws IOException {
-        ClusterStatus status = cluster.status();
+        ClusterStatus status = statusOnceHeardFrom(ledger);
         for (String stream : Ledgers.streams(cluster.config())) {
             List<NodeConfig> others = Ledgers.posting(cluster.config(), stream).stream()
                     .filter(other -> !other.equals(ledger))
@@ -38,6 +41,27 @@ final class LedgerGuard {
                 throw new KestrelException("no other running ledger holds all that " + ledger.name() + " holds of "
                         + stream + ". Start the others, and let them copy it first");
             }
+        }
+    }
+
+    /** One that is silent only while it waits for a replica to check the key runs, and may have any rows. */
+    private ClusterStatus statusOnceHeardFrom(NodeConfig ledger) throws IOException {
+        ClusterStatus status = cluster.status();
+        if (!status.node(ledger.name()).role().equals("unreachable")) {
+            return status;
+        }
+        try {
+            cluster.node(ledger.name()).status(HANDSHAKE);
+            return cluster.status();
+        } catch (KestrelException e) {
+            rethrowIfOfTheKey(e);
+            return status;
+        }
+    }
+
+    private static void rethrowIfOfTheKey(KestrelException failure) {
+        if (String.valueOf(failure.getMessage()).contains("revoked")) {
+            throw failure;
         }
     }
 
@@ -57,9 +81,7 @@ final class LedgerGuard {
                     ? Optional.of(new LedgerClient(cluster.node(ledger.name())).extent(stream, ANSWER))
                     : Optional.empty();
         } catch (KestrelException e) {
-            if (String.valueOf(e.getMessage()).contains("revoked")) {
-                throw e;
-            }
+            rethrowIfOfTheKey(e);
             return Optional.empty();
         }
     }

@@ -22,7 +22,6 @@ import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -218,8 +217,7 @@ class OutsideKeysTest {
         }
         List<NodeMessage> verdicts =
                 answersOf(follower, ledger, new NodeMessage.Vouch(1, List.of(new Proof(nothing, nothing, nothing))));
-        KnownBug.expectFailure(
-                "wires-6", "Vouched", () -> assertThat(verdicts.toString()).contains("cannot tell"));
+        assertThat(verdicts.toString()).contains("cannot tell");
     }
 
     @ParameterizedTest

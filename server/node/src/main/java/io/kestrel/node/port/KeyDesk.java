@@ -9,6 +9,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.platform.Proof;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Rights;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -16,6 +17,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Uses the cluster's secret for processes that do not hold it. */
 public final class KeyDesk {
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
+    private static final NodeMessage.Verdict UNKNOWN =
+            new NodeMessage.Verdict(NOTHING, "busy: the replica hears no leader, so it " + NodeStatus.CANNOT_TELL);
 
     private final Credentials credentials;
 
@@ -26,11 +29,13 @@ public final class KeyDesk {
     public void onVouch(CallerSession session, NodeMessage.Vouch request, KnownRevocations revocations) {
         session.require(request.proofs().size() <= NodeMessage.Vouch.MAX_PROOFS, "send so many proofs at once");
         String asker = session.link.identity().subject();
+        // The asker's own key may have been revoked.
+        boolean current = revocations.areKnown();
         session.send(new NodeMessage.Vouched(
                 request.call(),
-                revocations.areKnown(),
+                current,
                 request.proofs().stream()
-                        .map(proof -> judge(proof, asker, revocations))
+                        .map(proof -> current ? judge(proof, asker, revocations) : UNKNOWN)
                         .toList()));
     }
 

@@ -95,13 +95,8 @@ public final class NodeKeys implements KeyCheck, Credentials {
             return CompletableFuture.completedFuture(welcome.get());
         }
         Identity caller = Proofs.claim(proof).identity();
-        // No revocation binds such a key, so nothing here would wait to learn whether its secret is retired.
-        boolean holdsOtherSecret = !caller.isRevocable()
-                && !Proofs.claim(proof).origin().equals(Identity.origin(caller.scope(), own.tag()));
-        // Other callers are served only once this process has the revocations itself.
-        boolean needsCurrent =
-                node.group().equals(NodeConfig.API) || caller.scope().isOfAccount() || holdsOtherSecret;
-        return requireNonNull(vouchers).ask(proof, needsCurrent);
+        return requireNonNull(vouchers)
+                .ask(proof, node.group().equals(NodeConfig.API) || caller.scope().isOfAccount());
     }
 
     @Override
