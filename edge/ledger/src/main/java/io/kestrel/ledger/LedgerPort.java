@@ -127,9 +127,10 @@ final class LedgerPort implements Link.Listener {
                 && ask.question() instanceof Question.Accept
                 && !Rights.ADMINS.include(link.identity().scope())) {
             send(link, new NodeMessage.Rejected(call.call(), "accepting a gap needs an admin key"));
-        } else if (mayServe(link, query)) {
+        } else if (mayCall(link)) {
             serve(link, call.call(), query);
-        } else if (unvetted.size() < MAX_WAITING) {
+        } else if (unvetted.size() < MAX_WAITING && !(query instanceof LedgerCall.GetHoldings)) {
+            // A ledger that asks for the holdings would take the wait for silence.
             unvetted.add(new Unvetted(link, call.call(), query, platform.nanoTime() + VETTING_NS));
         } else {
             send(link, new NodeMessage.Rejected(call.call(), UNKNOWN));
@@ -140,11 +141,9 @@ final class LedgerPort implements Link.Listener {
         return !link.identity().isOutside() || revocations.known().getAsBoolean();
     }
 
-    /** Another ledger's key can be revoked too, so unvetted it learns only how far this copy reaches. */
-    private boolean mayServe(Link link, LedgerCall query) {
-        return (link.identity().scope() == Scope.LEDGER && !(query instanceof LedgerCall.GetHoldings))
-                ? revocations.known().getAsBoolean()
-                : mayServe(link);
+    /** Another ledger's key can be revoked too. */
+    private boolean mayCall(Link link) {
+        return link.identity().scope() == Scope.LEDGER ? revocations.known().getAsBoolean() : mayServe(link);
     }
 
     private boolean vet(long nowNs) {

@@ -12,6 +12,7 @@ import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Worker;
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.NodeStatus;
 import io.kestrel.requests.RequestSource;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,11 +40,13 @@ final class OtherLedgers {
     private final Map<String, Long> askedNs = new HashMap<>();
 
     private final RetiredFiles leftovers;
-    private final long startNs;
+
+    /** When this ledger started, or another last said that it runs and cannot tell whether this one's key is good. */
+    private volatile long silentSinceNs;
 
     OtherLedgers(Platform platform, Function<Member, NodeClient> nodes, RetiredFiles leftovers) {
         this.leftovers = leftovers;
-        startNs = platform.nanoTime();
+        silentSinceNs = platform.nanoTime();
         this.platform = platform;
         this.nodes = nodes;
     }
@@ -95,7 +98,7 @@ final class OtherLedgers {
                 .filter(copy -> copy.stream().equals(stream))
                 .mapToLong(PostedExtents.Copy::lastId)
                 .summaryStatistics();
-        return said.getCount() < others.size() && platform.nanoTime() - startNs < FIRST_ANSWER_NS
+        return said.getCount() < others.size() && platform.nanoTime() - silentSinceNs < FIRST_ANSWER_NS
                 ? OptionalLong.empty()
                 : OptionalLong.of(Math.max(0, said.getMax()));
     }
@@ -134,11 +137,14 @@ final class OtherLedgers {
         });
     }
 
-    private static Optional<PostedExtents> ask(LedgerClient client) {
+    private Optional<PostedExtents> ask(LedgerClient client) {
         LockSupport.parkNanos(ASK_NS);
         try {
             return Optional.of(client.holdings(TIMEOUT));
         } catch (KestrelException away) {
+            if (String.valueOf(away.getMessage()).contains(NodeStatus.CANNOT_TELL)) {
+                silentSinceNs = platform.nanoTime();
+            }
             return Optional.empty();
         }
     }

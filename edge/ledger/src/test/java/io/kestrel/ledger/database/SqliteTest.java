@@ -120,10 +120,7 @@ class SqliteTest extends MendingContract {
                     .hasMessageContaining("cannot tell whether the key has been revoked");
             assertThatThrownBy(() -> copier.read(TRADES, 0))
                     .hasMessageContaining("cannot tell whether the key has been revoked");
-            KnownBug.expectFailure(
-                    "wires-6",
-                    "to raise a throwable",
-                    () -> assertThatThrownBy(() -> copier.holdings(timeout)).hasMessageContaining("cannot tell"));
+            assertThatThrownBy(() -> copier.holdings(timeout)).hasMessageContaining("cannot tell");
             assertThatThrownBy(() -> captured.node(ledger.member()).status(timeout))
                     .hasMessageContaining("cannot tell whether the key has been revoked");
             KnownBug.expectFailure(
