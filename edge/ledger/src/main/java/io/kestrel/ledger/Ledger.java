@@ -42,6 +42,9 @@ public final class Ledger {
     /** Starts the note of a ledger that is doing its job, but has something to tell. */
     public static final String NOTICE = "notice: ";
 
+    /** The trouble of a ledger that has read its own cursor. */
+    public static final String ASKING = "asking the other ledgers what they hold";
+
     public static final ToLongFunction<String> NO_LIMIT = stream -> Long.MAX_VALUE;
 
     private static final long RELEASE_NS = 200_000_000;

@@ -81,7 +81,7 @@ public final class Posting {
             return "waiting for the database, or for the bus";
         }
         if (owed.isEmpty()) {
-            return "asking the other ledgers what they hold, which they say only while they hear order management";
+            return Ledger.ASKING + ", which they say only while they hear order management";
         }
         return isBehind() ? "catching up with the other ledgers, to ID " + owedId() : releaseTrouble;
     }

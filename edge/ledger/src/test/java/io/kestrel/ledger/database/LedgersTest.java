@@ -34,6 +34,8 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -71,6 +73,25 @@ class LedgersTest {
         awaitReady(start(full, silent));
 
         assertThat(awaitReady(start(empty, silent)).inputs().get(0).tail().id()).isEqualTo(LAST_ID);
+    }
+
+    @Test
+    void norWhileTheOtherCannotTellWhetherItsKeyIsRevoked() throws Exception {
+        var silent = new GeneratedBus(0, 0);
+        NodeConfig full = filled(ledger(""));
+        NodeConfig empty = ledger("");
+        var heard = new AtomicBoolean();
+        start(full, silent, connections, heard::get);
+        try (var asLedger = new Connections(keys.issue(new Identity(Scope.LEDGER, empty.name(), 1)), Tls.NONE)) {
+            NodeClient asking = start(empty, silent, asLedger, () -> true);
+
+            // Longer than it waits for one that is silent.
+            Thread.sleep(6_000);
+            assertThat(asking.status(TIMEOUT).waitingFor()).contains(Ledger.ASKING);
+
+            heard.set(true);
+            assertThat(awaitReady(asking).inputs().get(0).tail().id()).isEqualTo(LAST_ID);
+        }
     }
 
     @Test
@@ -210,10 +231,14 @@ class LedgersTest {
     }
 
     private NodeClient start(NodeConfig ledger, Bus bus) {
+        return start(ledger, bus, connections, () -> true);
+    }
+
+    private NodeClient start(NodeConfig ledger, Bus bus, Connections own, BooleanSupplier hearsRevocations) {
         EventLoop loop = EventLoop.server(ledger.name(), keys, Tls.NONE, event -> {}, Throwable::printStackTrace);
         loops.add(loop);
-        var none = new Ledger.Revocations(key -> false, () -> true);
-        running.add(loop.call(() -> new Ledger(loop, config(1), ledger.name(), bus, connections, none)));
+        var none = new Ledger.Revocations(key -> false, hearsRevocations);
+        running.add(loop.call(() -> new Ledger(loop, config(1), ledger.name(), bus, own, none)));
         return connections.node(ledger.member());
     }
 

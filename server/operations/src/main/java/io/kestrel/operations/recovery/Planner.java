@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.kafka.KafkaBus;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus.NodeState;
@@ -366,7 +367,10 @@ public final class Planner {
     /** A ledger may hold what a bus that has lost its tail does not. */
     private void awaitLedgers(Loss loss) throws IOException {
         for (Member ledger : cluster.config().members(NodeConfig.LEDGER)) {
-            Await.until(TIMEOUT, () -> cluster.status().node(ledger.name()).isHealthy());
+            Await.until(TIMEOUT, () -> {
+                NodeState node = cluster.status().node(ledger.name());
+                return node.isHealthy() || node.note().contains(Ledger.ASKING);
+            });
             if (!cluster.status().node(ledger.name()).role().equals("serving")) {
                 loss.add("whatever " + ledger.name() + " has posted beyond the bus, as it does not answer");
             }
