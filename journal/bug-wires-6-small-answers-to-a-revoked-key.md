@@ -1,6 +1,6 @@
 # wires-6: a process that missed a revocation answered the key's small questions
 
-**Fixed, except for vouching and one question between ledgers.** Found on real processes by a model that tested the fix of [D22](bug-d22-cut-off-replica-served-revoked-processes.md).
+**Fixed.** Found on real processes by a model that tested the fix of [D22](bug-d22-cut-off-replica-served-revoked-processes.md).
 
 **How it showed.** A ledger without order management told a revoked key its secret's tag. A leaderless replica told it the members, the term, its rules and its memory, and told a revoked gateway, ledger or feed where its streams end.
 
@@ -27,8 +27,24 @@ A held-back status request of a gateway's, ledger's or feed's key kept a frame t
 - wedge-1: `restart --key-file` took a running ledger for a silent one, and stopped the only copy. The second commit made the refusal prompt, after `MonitoringTest` had failed for the same cause.
 - wedge-2: ledgers could not ask each other how far they reach, so an empty one believed that it had caught up.
 
-**Also left.** A ledger without order management still tells a ledger's key how far its copy reaches. Refusing is one line, but both ways of taking that refusal are worse, by reading.
+**Also left in 0.6.0.** A ledger without order management still told a ledger's key how far its copy reaches. Refusing is one line, but both ways of taking that refusal are worse, by reading.
 Taken as silence, an empty ledger believes after 5 s that no other has more, which is [L1](bug-l1-empty-ledger-called-ready.md). Taken as "not yet", a ledger that restarts is not ready until order management is back.
 
 **Tests.** In `OutsideKeysTest`, `norItsMemoryOrItsRules`, `norItsTermOrTheOtherMembers` and `aProcessThatMayBeRevoked...` failed without the fix. `LedgerPortTest` has the ledger's part. With the fix undone it failed too: the ledger went on to answer with its credentials, which the test's stub lacks.
-`SqliteTest.aLedgerPostsEveryGroupsTradesAndAnswersForThem` and the end of `aProcessThatMayBeRevoked...` expect what is left to fail, and so would notice either refusal.
+
+## The last two answers
+
+Both had been kept for availability, and both of the bugs above came from taking a refusal for silence. So both questions are now refused with "cannot tell", and whoever gets that answer knows that the process runs.
+
+| Who is refused | What it does |
+| --- | --- |
+| A process that wants a caller's key checked | Asks other replicas. A trader waits 4 s as before. Any other caller is refused after 250 ms, which is less than `status` waits |
+| `restart`, by such a ledger | Fails. It first gives a ledger that is silent 6 s, since replicas that are frozen refuse nothing |
+| A ledger that asks what another holds | Is not ready, until it has the answer or the other has been silent for 5 s. It is refused at once, since it would take a wait for silence |
+| A restore, which has stopped order management | Goes on once each ledger has read its own cursor |
+
+The first attempt refused a caller only once every replica had said that it could not tell, so one frozen replica made that 4 s. A fixed time after the first such answer has no such case.
+
+**Cost.** A ledger that starts beside others is not ready until order management leads, and ledgers move no cursor without it. While no group has a leader, a gateway, ledger or feed answers only the cluster secret.
+
+**Tests.** The two expected failures, in `OutsideKeysTest.aProcessThatMayBeRevoked...` and `SqliteTest`, pass. `LedgersTest.norWhileTheOtherCannotTell...` has wedge-2.

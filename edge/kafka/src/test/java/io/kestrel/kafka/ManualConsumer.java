@@ -48,6 +48,8 @@ final class ManualConsumer implements AutoCloseable {
                 lastId = id;
                 inGap = false;
                 done.put(new TopicPartition(record.topic(), 0), new OffsetAndMetadata(record.offset() + 1));
+            } else if (prevId == -1) {
+                throw new IllegalStateException(record.topic() + " is closed");
             } else if (id > lastId && !inGap) {
                 inGap = true;
                 gapNs = System.nanoTime();
