@@ -8,7 +8,7 @@ public final class LongArray extends Region {
 
     @Override
     boolean holdsCounts() {
-        return words() <= MOST_COUNT_WORDS;
+        return super.holdsCounts() || words() <= MOST_COUNT_WORDS;
     }
 
     public int length() {

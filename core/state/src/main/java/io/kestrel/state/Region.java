@@ -50,6 +50,8 @@ abstract class Region {
     /** The same going by its changes, as {@link #parity} is for the words. */
     private long headerCopy;
 
+    private boolean markedAsCounts;
+
     /** All its words XORed together, going by the writes. A bit that flips by itself is missing from this. */
     long parity;
 
@@ -92,7 +94,12 @@ abstract class Region {
 
     /** Whether its words are counters or settings, and few enough to be read for each report of them. */
     boolean holdsCounts() {
-        return false;
+        return markedAsCounts;
+    }
+
+    /** For a small table that status or metrics read. A short {@link LongArray} needs no mark. */
+    public final void markAsCounts() {
+        markedAsCounts = true;
     }
 
     final int words() {

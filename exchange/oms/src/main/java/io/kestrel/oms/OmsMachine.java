@@ -195,6 +195,11 @@ public final class OmsMachine implements Machine {
         return (OmsReply.Capacities) queries.answer(new OmsCall.GetCapacities());
     }
 
+    /** Whether no bit has flipped in what the alarms, the metrics and {@link #vet} read. */
+    public boolean areCountsIntact() {
+        return state.memory.areCountsIntact() && state.venue.rulesVersion() == Math.max(1, state.venue.get(VenueTable.RULES_VERSION));
+    }
+
     public long strayResults() {
         return state.venue.get(VenueTable.STRAY_RESULTS);
     }

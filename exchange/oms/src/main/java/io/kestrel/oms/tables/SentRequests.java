@@ -71,6 +71,7 @@ public final class SentRequests {
     SentRequests(Memory memory) {
         overdrafts = new Overdrafts(memory.since(OmsState.LAYOUT_OF_RULES_6));
         queues = new Pool(memory, QUEUE_WORDS);
+        queues.markAsCounts();
         while (queues.size() < Instrument.MAX_MATCHING_GROUP) {
             queues.allocate();
         }

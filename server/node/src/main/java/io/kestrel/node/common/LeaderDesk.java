@@ -176,8 +176,10 @@ public final class LeaderDesk {
         Machine machine = adapter.machine();
         String refusal = machine.vet(session.link.identity(), call.query(), call.body());
         if (!refusal.isEmpty()) {
-            Consumer<NodeMessage> send = session.hold(refusal.length());
-            proposer.whenAgreed(() -> send.accept(new NodeMessage.Rejected(number, refusal)));
+            if (program.isStateIntact()) {
+                Consumer<NodeMessage> send = session.hold(refusal.length());
+                proposer.whenAgreed(() -> send.accept(new NodeMessage.Rejected(number, refusal)));
+            }
             return;
         }
         int bytes = call.body().capacity();

@@ -122,6 +122,11 @@ public interface Program extends Routes.Router {
 
     default void measure(Readings out) {}
 
+    /** For an answer that no majority compares. If the state that it reads has a flipped bit, the node stops in its next turn. */
+    default boolean isStateIntact() {
+        return true;
+    }
+
     /** How far behind the standby site is, if this node is the one that says so. */
     default long standbyLagNs() {
         return 0;

@@ -1,5 +1,6 @@
 package io.kestrel.node.oms;
 
+import io.kestrel.replication.DivergedException;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.LedgerQuorum;
 import io.kestrel.config.NodeConfig;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An order-management node: it takes gateways' batches, reads results from the bus, and sends orders, trades and reports on. */
 public final class OmsProgram implements Program {
+    private static final String FLIPPED_BIT = "a count in its state has changed without a write; test this host's memory";
+
     private final CommonParts node;
     private final Routes routes;
     private final int number;
@@ -57,6 +60,8 @@ public final class OmsProgram implements Program {
 
     private long recordedId;
     private @Nullable ReportRetention retention;
+
+    private boolean flipped;
 
     public OmsProgram(CommonParts node) {
         this.node = node;
@@ -146,6 +151,9 @@ public final class OmsProgram implements Program {
 
     @Override
     public void lookAtMachine(long nowNs, boolean leading) {
+        if (flipped) {
+            throw new DivergedException(FLIPPED_BIT);
+        }
         recordedId = machine().recordedId();
         if (retention != null) {
             retention.poll(machine().hasBrokers(), nowNs);
@@ -258,14 +266,25 @@ public final class OmsProgram implements Program {
 
     @Override
     public List<String> alarms() {
+        if (!isStateIntact()) {
+            return List.of(FLIPPED_BIT);
+        }
         return Stream.concat(machine().alarms().stream(), closings.guess(machine()).stream())
                 .toList();
     }
 
     @Override
     public void measure(Readings out) {
-        OmsMetrics.measure(machine(), out);
-        out.add(Metric.ALARM, "date_guessed", closings.guess(machine()).isPresent());
+        if (isStateIntact()) {
+            OmsMetrics.measure(machine(), out);
+            out.add(Metric.ALARM, "date_guessed", closings.guess(machine()).isPresent());
+        }
+    }
+
+    @Override
+    public boolean isStateIntact() {
+        flipped |= !machine().areCountsIntact();
+        return !flipped;
     }
 
     @Override

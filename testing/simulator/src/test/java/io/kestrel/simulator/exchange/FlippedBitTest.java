@@ -6,7 +6,7 @@ import io.kestrel.oms.tables.Accounts;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -15,7 +15,6 @@ import io.kestrel.simulator.world.World;
 import io.kestrel.state.BadMemory;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
-import io.kestrel.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -137,13 +136,31 @@ public class FlippedBitTest {
     void norDoesStatus() {
         LongArray venue = (LongArray) partOf(leader, "state.venue.fields");
         flipABitOf(leader, venue.lineOf(VenueTable.STRAY_RESULTS), 0);
-        world.runFor(World.SECONDS);
 
-        KnownBug.expectFailure(
-                "S15",
-                "have contradicted its orders",
-                () -> assertThat(leader.status().map(NodeStatus::alarms).orElse(List.of()))
-                        .isEmpty());
+        assertThat(leader.status().orElseThrow().alarms()).singleElement().asString().contains("test this host's memory");
+        world.runFor(World.SECONDS);
+        assertThat(diverged).containsOnly(leader.name());
+        assertThat(balances()).isEqualTo(before);
+    }
+
+    @Test
+    void norDoMetrics() {
+        LongArray venue = (LongArray) partOf(leader, "state.venue.fields");
+        assertThat(leader.measure().values()).containsKey(Metric.SKIPPED_ITEMS);
+        flipABitOf(leader, venue.lineOf(VenueTable.SKIPPED_ITEMS), 0);
+
+        assertThat(leader.measure().values()).doesNotContainKey(Metric.SKIPPED_ITEMS);
+    }
+
+    @Test
+    void theyReadNoWordThatIsNotChecked() {
+        var readings = leader.measure().values();
+        List<String> alarms = leader.status().orElseThrow().alarms();
+
+        BadMemory.invertAllButCounts(stateOf(leader).memory);
+
+        assertThat(leader.measure().values()).isEqualTo(readings);
+        assertThat(leader.status().orElseThrow().alarms()).isEqualTo(alarms);
     }
 
     private OmsReply transfer(String key, long units) {
