@@ -295,14 +295,24 @@ public sealed interface NodeMessage {
      *
      * @param seenIndex the leader's last index when the sender read the members, so that a late copy undoes no later
      *     change; or 0 for no such check
+     * @param others the groups that must have committed the last change first, where the sender finds them
      */
     @Tag(51)
-    record ChangeMembers(
-            long call, List<Member> members, @Since(4) long seenIndex) implements Control {
+    record ChangeMembers(long call, List<Member> members, @Since(4) long seenIndex, @Since(7) List<Group> others)
+            implements Control {
+        /** Follows their names in a refusal that passes by itself, if they have leaders. */
+        public static final String AWAITED = " must first commit the last change of members";
+
+        public record Group(String name, List<Member> members) {}
+
         public ChangeMembers(long call, List<Member> members) {
-            this(call, members, 0);
+            this(call, members, 0, List.of());
         }
     }
+
+    /** From a restore, which needs a leader of the bus. Lets a rebooted member win although no other group confirms its members. */
+    @Tag(249)
+    record ElectUnconfirmed(long call) implements Control {}
 
     /**
      * Has a leader send its log to a node that is not yet a member, and admit it, for the next ten seconds. It counts

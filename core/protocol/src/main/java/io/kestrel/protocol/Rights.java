@@ -99,6 +99,7 @@ public final class Rights {
                 || message instanceof NodeMessage.HoldSnapshots
                 || message instanceof NodeMessage.SetTime
                 || message instanceof NodeMessage.ForceAdmission
+                || message instanceof NodeMessage.ElectUnconfirmed
                 || message instanceof NodeMessage.GoOnFrom
                 || message instanceof NodeMessage.KeepRevoked
                 || message instanceof NodeMessage.Revoke

@@ -369,7 +369,7 @@ public final class Node {
             } else if (message instanceof NodeMessage.Upkeep request) {
                 upkeep.onRequest(session, request);
             } else if (message instanceof NodeMessage.Control control) {
-                requests.onControl(session, control, replica::control);
+                requests.onControl(session, control, request -> roll.unlessAwaited(request, replica::control));
             } else if (message instanceof NodeMessage.Subscribe subscribe) {
                 feeds.onSubscribe(session, subscribe, program.releasedIdOf(subscribe.stream()));
             } else if (message instanceof NodeMessage.SubscribeFor subscribe) {

@@ -333,13 +333,36 @@ public final class MemberChanges {
 
     /** The leader refuses a change that would leave no majority keeping up. If it is lost meanwhile, the next is asked. */
     private void change(String group, UnaryOperator<List<Member>> edit) throws IOException {
+        long startNs = System.nanoTime();
+        boolean changed = Await.until(CATCH_UP, () -> {
+            try {
+                return tryChange(group, edit);
+            } catch (KestrelException refusal) {
+                if (String.valueOf(refusal.getMessage()).contains(NodeMessage.ChangeMembers.AWAITED)
+                        && System.nanoTime() - startNs < HANDOVER.toNanos()) {
+                    return false;
+                }
+                throw refusal;
+            }
+        });
+        if (!changed) {
+            throw new KestrelException("no leader of " + group + " lasted long enough to change its members");
+        }
+    }
+
+    private boolean tryChange(String group, UnaryOperator<List<Member>> edit) throws IOException {
+        ClusterStatus status = cluster.status();
+        List<NodeMessage.ChangeMembers.Group> others = cluster.config().replicatedGroups().stream()
+                .map(other -> new NodeMessage.ChangeMembers.Group(other, status.members(other)))
+                .toList();
         NodeStatus leader = leaderOf(group);
         List<Member> members = edit.apply(leader.members());
-        if (ask(group, leader, call -> new NodeMessage.ChangeMembers(call, members, leader.lastIndex()), CHANGE)) {
+        boolean changed = ask(
+                group, leader, call -> new NodeMessage.ChangeMembers(call, members, leader.lastIndex(), others), CHANGE);
+        if (changed) {
             progress.accept(group + " is now " + describe(members));
-        } else {
-            change(group, edit);
         }
+        return changed;
     }
 
     /** Returns false if the leader has been lost meanwhile. A refusal by one that still leads is final. */

@@ -14,7 +14,7 @@ import io.kestrel.replication.OlderSnapshot;
 import io.kestrel.simulator.Site.Machine;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
-import io.kestrel.testkit.KnownBug;
+import java.util.function.LongFunction;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -311,7 +311,7 @@ class MembersTest {
         site.world.runFor(World.SECONDS);
         long seenIndex = b.status().lastIndex();
         c.host.crash();
-        var unused = b.control(call -> new NodeMessage.ChangeMembers(call, rollOf(next, b, c), seenIndex));
+        var unused = b.control(call -> new NodeMessage.ChangeMembers(call, rollOf(next, b, c), seenIndex, List.of()));
         assertThat(b.status().members()).contains(next.member);
         return next;
     }
@@ -381,7 +381,7 @@ class MembersTest {
         site.await("d follows", () -> d.follows(b));
         change(b, a, b, c);
 
-        var late = b.control(call -> new NodeMessage.ChangeMembers(call, rollOf(a, b, c, d), seenIndex));
+        var late = b.control(call -> new NodeMessage.ChangeMembers(call, rollOf(a, b, c, d), seenIndex, List.of()));
 
         assertThatThrownBy(late::join).hasMessageContaining("have changed since");
         assertThat(b.status().members()).isEqualTo(rollOf(a, b, c));
@@ -553,6 +553,26 @@ class MembersTest {
         site.await("matching leads", matching::leads);
     }
 
+    /** One of the two may have missed a change, and the other may have an old disk. */
+    @Test
+    void rebootedMembersOfAnotherGroupConfirmNothingUntilAllHaveAnswered() {
+        Site venue = new Site("matching-1");
+        ClusterConfig file = venue.file(List.of("a1", "b1", "c1"), "oms-1");
+        List<Machine> others = Stream.of("a1", "b1", "c1")
+                .map(host -> venue.new Machine(host, file).format().start())
+                .toList();
+        Machine asker = venue.startOnlyNodeOf("oms-1", file);
+        venue.await("both have leaders", () -> asker.leads() && others.stream().anyMatch(Machine::leads));
+        asker.host.cutPower();
+        others.forEach(other -> other.host.cutPower());
+
+        Stream.of(others.get(0), others.get(1), asker).forEach(Machine::start);
+
+        assertThat(venue.world.runUntil(asker::leads, 10 * World.SECONDS)).isFalse();
+        others.get(2).start();
+        venue.await("it leads", asker::leads);
+    }
+
     @Test
     void aNodeThatHasLostItsDiskVouchesForNobody() {
         goBackBehindTwoReplacements();
@@ -563,18 +583,41 @@ class MembersTest {
     }
 
     @Test
-    void aWholeVenueThatGoesBackElectsNobodyByItsOldRoll() {
+    void aWholeVenueThatGoesBackResumesAsAfterAPowerCutUntilItHearsOfLaterMembers() {
         Machine bus = site.startOnlyNodeOf("bus-1", firstFile);
         handOver(c, a, b, c);
         SimDisk.Backup ofBus = bus.host.disk().backup();
         SimDisk.Backup ofMatching = matching.host.disk().backup();
         goBackBehindTwoReplacements();
+        SimDisk.Backup current = bus.host.disk().backup();
         swapDisk(bus, ofBus);
         swapDisk(matching, ofMatching);
 
         Stream.of(bus, matching, a, b, c).forEach(Machine::start);
 
-        KnownBug.expectFailure("M18", "one of them leads", () -> assertNoneIsElected(a, b, c));
+        site.await("one of them leads", () -> Stream.of(a, b, c).anyMatch(Machine::leads));
+        swapDisk(bus, current);
+        bus.start();
+        site.await("it has stopped", () -> Stream.of(a, b, c).noneMatch(Machine::leads));
+    }
+
+    @Test
+    void aSecondChangeWaitsUntilTheOtherGroupsHaveTheFirstWhereverTheyAre() {
+        handOver(c, a, b, c);
+        matching.host.crash();
+        // As in a switchover, only the operator knows where the group is now.
+        ClusterConfig moved = site.withOnlyNodeAt(firstFile, "matching-1", "elsewhere");
+        Machine remembers = site.new Machine("matching-1-a", "elsewhere", moved).format();
+        var others = List.of(new NodeMessage.ChangeMembers.Group("matching-1", List.of(remembers.member)));
+        assertThat(c.control(call -> new NodeMessage.ChangeMembers(call, rollOf(b, c), 0, others)))
+                .isCompleted();
+        LongFunction<NodeMessage.Control> second = call -> new NodeMessage.ChangeMembers(call, rollOf(c), 0, others);
+
+        site.world.runFor(3 * World.SECONDS);
+        assertThatThrownBy(c.control(second)::join).hasMessageContaining("matching-1 must first commit the last change");
+        remembers.start();
+        site.world.runFor(5 * World.SECONDS);
+        assertThat(c.control(second)).isCompleted();
     }
 
     @ParameterizedTest
@@ -593,14 +636,14 @@ class MembersTest {
     }
 
     @Test
-    void norDoesOneThatNobodyAnswersAndItStaysOutOnceAGroupThatRemembersReturns() {
+    void norDoesOneThatNobodyAnswersUnlessARestoreNeedsItAndItStaysOutOnceAGroupThatRemembersReturns() {
         var bus = new OutgrownBus();
         bus.others.forEach(other -> other.host.cutPower());
-        boolean led = bus.venue.world.runUntil(bus.founder.start()::leads, 10 * World.SECONDS);
-        KnownBug.expectFailure(
-                "M18",
-                "it leads alone",
-                () -> assertThat(led).as("it leads alone").isFalse());
+        assertThat(bus.venue.world.runUntil(bus.founder.start()::leads, 10 * World.SECONDS))
+                .as("it leads alone")
+                .isFalse();
+        assertThat(bus.founder.control(NodeMessage.ElectUnconfirmed::new)).isCompleted();
+        bus.venue.await("it leads for the restore", bus.founder::leads);
 
         bus.others.get(0).start();
 
@@ -776,7 +819,7 @@ class MembersTest {
 
     private void change(Machine leader, Machine... members) {
         long seenIndex = leader.status().lastIndex();
-        assertThat(leader.control(call -> new NodeMessage.ChangeMembers(call, rollOf(members), seenIndex)))
+        assertThat(leader.control(call -> new NodeMessage.ChangeMembers(call, rollOf(members), seenIndex, List.of())))
                 .isCompleted();
     }
 

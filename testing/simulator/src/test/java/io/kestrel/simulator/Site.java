@@ -65,6 +65,14 @@ final class Site {
         return ClusterConfig.of("site", 1, 1, ExchangeSize.of(3).tuning(), nodes);
     }
 
+    /** The same file, with the only node of one of its other groups on another host. */
+    ClusterConfig withOnlyNodeAt(ClusterConfig file, String otherGroup, String host) {
+        List<NodeConfig> nodes = file.nodes().stream()
+                .map(node -> node.group().equals(otherGroup) ? node(node.name(), otherGroup, host) : node)
+                .toList();
+        return ClusterConfig.of("site", 1, 1, file.tuning(), nodes);
+    }
+
     /** Starts the only node of one of the file's other groups. */
     Machine startOnlyNodeOf(String otherGroup, ClusterConfig file) {
         return new Machine(otherGroup + "-a", otherGroup, file).format().start();

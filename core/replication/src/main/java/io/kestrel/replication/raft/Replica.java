@@ -410,7 +410,11 @@ public final class Replica implements Leadership {
             return compactor.holdSnapshots() ? "" : name() + " is writing a snapshot";
         } else if (request instanceof NodeMessage.ForceAdmission) {
             return roles.force();
+        } else if (request instanceof NodeMessage.ElectUnconfirmed) {
+            vetting().waive();
+            return "";
         } else if (request instanceof NodeMessage.Invite invite && !hasLeader()) {
+            vetting().onHostLost();
             return peers.dialInstead(invite.joiner());
         } else if (!isLeading()) {
             return name() + " is not the leader";

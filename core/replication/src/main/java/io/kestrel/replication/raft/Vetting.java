@@ -14,6 +14,8 @@ public final class Vetting {
     private final Platform platform;
     private final History history;
     private boolean required;
+    private boolean waived;
+    private boolean hostLost;
     private long wantedUntilNs;
     private long vettedUntilNs;
 
@@ -27,6 +29,24 @@ public final class Vetting {
     /** For a group whose members other groups remember. Somebody must then ask them whenever that {@link #isWanted}. */
     public void setRequired(boolean nowRequired) {
         required = nowRequired;
+    }
+
+    /** Whether an operator has said that the election is to go ahead unanswered. */
+    public boolean isWaived() {
+        return waived;
+    }
+
+    void waive() {
+        waived = true;
+    }
+
+    /** Whether an operator has named a replacement. The other groups may then lack a member for good too. */
+    public boolean isHostLost() {
+        return hostLost;
+    }
+
+    void onHostLost() {
+        hostLost = true;
     }
 
     public boolean isWanted(long nowNs) {

@@ -186,6 +186,9 @@ public final class RecoveryCommands {
             }
             var choices = new Planner.Choices(acceptLoss, leastGeneration, missingFolder, !withoutStandby);
             new AskedNodes(cluster).awaitEarlierOnes();
+            if (!busLost) {
+                new AskedNodes(cluster).letTheBusElect();
+            }
             boolean startsNodes = planOut == null && !busLost;
             if (startsNodes) {
                 planner.startWitnesses();

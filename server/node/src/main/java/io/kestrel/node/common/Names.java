@@ -21,12 +21,18 @@ final class Names {
         if (control instanceof NodeMessage.StartReading start && !start.stream().matches("results-[1-9][0-9]{0,2}")) {
             return "only a results stream can be started";
         }
-        if ((control instanceof NodeMessage.ChangeMembers change && !areValid(change.members()))
+        if ((control instanceof NodeMessage.ChangeMembers change && !isValid(change))
                 || (control instanceof NodeMessage.Invite invite && !areValid(List.of(invite.joiner())))) {
             return "a group has at most " + MAX_MEMBERS + " members, each with a name of 1 to 64 letters, digits or "
                     + ". _ @ -, a host of 1 to " + MAX_HOST_CHARS + " printable characters and a port";
         }
         return "";
+    }
+
+    private static boolean isValid(NodeMessage.ChangeMembers change) {
+        return areValid(change.members())
+                && change.others().stream()
+                        .allMatch(other -> other.name().matches("(oms|matching|bus)-[1-9][0-9]{0,2}") && areValid(other.members()));
     }
 
     private static boolean areValid(List<Member> members) {

@@ -11,9 +11,12 @@ import io.kestrel.replication.raft.Vetting;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Senders;
 import io.kestrel.stream.apply.MachineAdapter;
-import java.util.HashSet;
+import io.kestrel.protocol.Since;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import org.agrona.DirectBuffer;
 
 /**
@@ -21,42 +24,33 @@ import org.agrona.DirectBuffer;
  * groups that lose power together do not wait for each other's elections.
  */
 public final class RollSurvey {
-    /** Until they have started, the other nodes may be of a release that cannot answer. */
-    static final int SINCE_RULES = 6;
-
     /** Silent nodes get so long, since one of them may be the only one that remembers. */
     private static final long ROUND_NS = 1_000_000_000;
 
-    /** A node's answer to {@link NodeMessage.GetRoll}. */
-    public record Answer(Lineage roll, boolean lostData) {
+    /** A node's answer to {@link NodeMessage.GetRoll}. One that is {@code recovering} may have an old disk and not know it. */
+    public record Answer(Lineage roll, boolean lostData, @Since(7) boolean recovering) {
         static final Codec<Answer> CODEC = Codec.of(Answer.class);
     }
 
     private final String group;
     private final long generation;
-    private final MachineAdapter adapter;
     private final Vetting vetting;
     private final Survey survey;
     private final RollNotice notice;
     private final List<List<Member>> receivers;
     private final List<Member> asked;
-    private final Set<Member> answered = new HashSet<>();
-    private final Set<Member> intact = new HashSet<>();
+    private final Map<Member, Answer> answers = new HashMap<>();
 
-    /** A restore needs a leader of the bus when every other group is lost. So the bus goes ahead unanswered, and asks on. */
-    private final boolean goesAhead;
-
+    /** It has gone ahead unanswered, and asks on. */
     private boolean owed;
-    private boolean enough;
+
     private long begunNs;
 
     public RollSurvey(CommonParts node) {
         ClusterConfig config = node.config();
         String kind = Streams.kind(node.group());
         group = node.group();
-        goesAhead = kind.equals("bus");
         generation = config.generation();
-        adapter = node.adapter();
         vetting = node.replica().vetting();
         survey = new Survey(node.platform(), node.key());
         notice = new RollNotice(node);
@@ -85,13 +79,18 @@ public final class RollSurvey {
             }
         });
         return Answer.CODEC.encode(
-                new Answer(senders.rollOf(question.group(), question.generation()), lag.hasLostData()));
+                new Answer(senders.rollOf(question.group(), question.generation()), lag.hasLostData(), lag.replica().isRecovering()));
     }
 
-    /** Only while the machine is at rest. */
+    /** Returns why a request cannot be carried out yet, or else what carrying it out returns. */
+    public String unlessAwaited(NodeMessage.Control request, Function<NodeMessage.Control, String> carryOut) {
+        String objection = request instanceof NodeMessage.ChangeMembers change ? notice.objectionTo(change) : "";
+        return objection.isEmpty() ? carryOut.apply(request) : objection;
+    }
+
     public void poll(long nowNs) {
         notice.poll(nowNs);
-        if (!vetting.isWanted(nowNs) && !(owed && needsAnswers())) {
+        if (!vetting.isWanted(nowNs) && !owed) {
             if (survey.isDue(nowNs)) {
                 survey.stop(nowNs);
             }
@@ -99,29 +98,28 @@ public final class RollSurvey {
         }
         if (survey.poll(nowNs, asked)) {
             begunNs = nowNs;
-            answered.clear();
-            intact.clear();
-            enough = false;
+            answers.clear();
             asked.forEach(this::ask);
         }
-        if (answered.size() < asked.size() && nowNs - begunNs < ROUND_NS) {
+        if (answers.size() < asked.size() && nowNs - begunNs < ROUND_NS) {
             return;
         }
-        if (enough || (vetting.isWanted(nowNs) && (goesAhead || !needsAnswers()))) {
+        boolean enough = receivers.stream().anyMatch(this::hasToldAll);
+        if (enough || (vetting.isWanted(nowNs) && vetting.isWaived())) {
             vetting.onVetted();
             owed = !enough;
             survey.stop(nowNs);
         }
     }
 
-    private boolean needsAnswers() {
-        return adapter.startedRules() >= SINCE_RULES;
-    }
-
-    private boolean hasMostOfAGroup() {
-        return receivers.stream()
-                .anyMatch(
-                        members -> 2 * members.stream().filter(intact::contains).count() > members.size());
+    /** Whether the answers include one from a current disk of each majority that can have committed a roll. */
+    private boolean hasToldAll(List<Member> members) {
+        List<Answer> given = members.stream().map(answers::get).filter(Objects::nonNull).toList();
+        boolean complete = given.size() == members.size() || vetting.isHostLost();
+        long counted = given.stream()
+                .filter(answer -> !answer.lostData() && (complete || !answer.recovering()))
+                .count();
+        return 2 * counted > members.size();
     }
 
     private void ask(Member member) {
@@ -132,12 +130,7 @@ public final class RollSurvey {
     }
 
     private void onAnswer(Member member, Answer answer) {
-
         vetting.onProof(answer.roll());
-        answered.add(member);
-        if (!answer.lostData()) {
-            intact.add(member);
-            enough = hasMostOfAGroup();
-        }
+        answers.put(member, answer);
     }
 }

@@ -4,7 +4,9 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.Threads;
+import io.kestrel.protocol.Streams;
 import io.kestrel.operations.process.NodeProcess;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Rules;
@@ -42,6 +44,18 @@ public record AskedNodes(Cluster cluster) {
 
     void stopAmong(List<NodeProcess> started) throws IOException {
         NodeProcess.stop(started.stream().filter(this::mustEnd).toList());
+    }
+
+    /** A rebooted bus waits for another group to confirm its members, and a restore has stopped or lost them all. */
+    public void letTheBusElect() throws IOException {
+        ClusterStatus status = cluster.status();
+        for (String group : cluster.config().replicatedGroups()) {
+            if (Streams.kind(group).equals("bus") && status.leader(group).isEmpty()) {
+                status.group(group).stream()
+                        .filter(node -> node.replica() != null)
+                        .forEach(node -> cluster.node(node.name()).control(NodeMessage.ElectUnconfirmed::new, CALL));
+            }
+        }
     }
 
     /** Those of a restore that has just been interrupted may be still on their way out. */
