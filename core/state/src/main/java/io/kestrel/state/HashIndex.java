@@ -46,6 +46,12 @@ public final class HashIndex {
         buckets = memory.array(SEGMENT_WORDS);
     }
 
+    void markAsCounts() {
+        directory.markAsCounts();
+        segments.markAsCounts();
+        buckets.markAsCounts();
+    }
+
     public static int hash(long key1, long key2) {
         long mixed = mix(key1 * 0xD6E8FEB86659FD93L + key2);
         // With even hashes all segments would fill and split together, and the index would swing between full and half

@@ -12,6 +12,12 @@ public final class Table {
         index = new HashIndex(memory);
     }
 
+    /** See {@link Memory#areCountsIntact}, which then reads all of it. */
+    public void markAsCounts() {
+        rows.markAsCounts();
+        index.markAsCounts();
+    }
+
     /** The row with this key, or {@link Pool#NONE}, whose fields read as zero. */
     public int find(long key1, long key2) {
         int hash = HashIndex.hash(key1, key2);

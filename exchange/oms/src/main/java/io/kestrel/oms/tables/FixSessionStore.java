@@ -67,6 +67,7 @@ public final class FixSessionStore {
         this.venue = venue;
         this.capacities = capacities;
         books = new Table(memory, 4);
+        books.markAsCounts();
         notes = new Table(memory, 4);
         chunks = new Pool(memory, CHUNK_WORDS);
         lastSaves = new Table(memory.since(OmsState.LAYOUT_OF_RULES_4), 1);
