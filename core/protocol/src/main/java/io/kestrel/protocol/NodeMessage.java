@@ -298,8 +298,11 @@ public sealed interface NodeMessage {
      * @param others the groups that must have committed the last change first, where the sender finds them
      */
     @Tag(51)
-    record ChangeMembers(long call, List<Member> members, @Since(4) long seenIndex, @Since(7) List<Group> others)
-            implements Control {
+    record ChangeMembers(
+            long call,
+            List<Member> members,
+            @Since(4) long seenIndex,
+            @Since(7) List<Group> others) implements Control {
         /** Follows their names in a refusal that passes by itself, if they have leaders. */
         public static final String AWAITED = " must first commit the last change of members";
 

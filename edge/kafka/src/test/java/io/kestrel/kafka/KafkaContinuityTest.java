@@ -1,6 +1,7 @@
 package io.kestrel.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Chain;
 import io.kestrel.kafka.broker.Brokers;
@@ -9,14 +10,13 @@ import io.kestrel.kafka.broker.Topics;
 import io.kestrel.kafka.publish.Stranger;
 import io.kestrel.kafka.topic.TopicAudit;
 import io.kestrel.protocol.BusCall;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.time.Duration;
-import java.util.stream.LongStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.junit.jupiter.api.Test;

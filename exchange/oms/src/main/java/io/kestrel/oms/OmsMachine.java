@@ -197,7 +197,8 @@ public final class OmsMachine implements Machine {
 
     /** Whether no bit has flipped in what the alarms, the metrics and {@link #vet} read. */
     public boolean areCountsIntact() {
-        return state.memory.areCountsIntact() && state.venue.rulesVersion() == Math.max(1, state.venue.get(VenueTable.RULES_VERSION));
+        return state.memory.areCountsIntact()
+                && state.venue.rulesVersion() == Math.max(1, state.venue.get(VenueTable.RULES_VERSION));
     }
 
     public long strayResults() {

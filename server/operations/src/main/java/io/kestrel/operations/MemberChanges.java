@@ -358,7 +358,10 @@ public final class MemberChanges {
         NodeStatus leader = leaderOf(group);
         List<Member> members = edit.apply(leader.members());
         boolean changed = ask(
-                group, leader, call -> new NodeMessage.ChangeMembers(call, members, leader.lastIndex(), others), CHANGE);
+                group,
+                leader,
+                call -> new NodeMessage.ChangeMembers(call, members, leader.lastIndex(), others),
+                CHANGE);
         if (changed) {
             progress.accept(group + " is now " + describe(members));
         }

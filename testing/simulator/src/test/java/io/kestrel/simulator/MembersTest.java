@@ -14,9 +14,9 @@ import io.kestrel.replication.OlderSnapshot;
 import io.kestrel.simulator.Site.Machine;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.World;
-import java.util.function.LongFunction;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +31,6 @@ class MembersTest {
     private final Machine b = site.new Machine("b1", firstFile).format().start();
     private final Machine c = site.new Machine("c1", firstFile).format().start();
 
-    /** With no instrument listed it is never fenced, so it knows no roll and objects to no election. */
     private final Machine matching = site.startOnlyNodeOf("matching-1", firstFile);
 
     @Test
@@ -614,7 +613,8 @@ class MembersTest {
         LongFunction<NodeMessage.Control> second = call -> new NodeMessage.ChangeMembers(call, rollOf(c), 0, others);
 
         site.world.runFor(3 * World.SECONDS);
-        assertThatThrownBy(c.control(second)::join).hasMessageContaining("matching-1 must first commit the last change");
+        assertThatThrownBy(c.control(second)::join)
+                .hasMessageContaining("matching-1 must first commit the last change");
         remembers.start();
         site.world.runFor(5 * World.SECONDS);
         assertThat(c.control(second)).isCompleted();

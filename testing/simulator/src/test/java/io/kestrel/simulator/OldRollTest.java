@@ -17,19 +17,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A group grows from one member to three. Then its founder's disk and file go back, and it elects itself. */
+/** A group grows from one member to three. Then its founder's disk and file go back, as does the only other group, and it elects itself. */
 class OldRollTest {
     private final Site site = new Site("oms-1");
     private final ClusterConfig firstFile = file("a1");
     private final Machine founder = site.new Machine("a1", firstFile).format().start();
+    private final Machine matching = site.startOnlyNodeOf("matching-1", firstFile);
     private final SimDisk.Backup alone;
+    private final SimDisk.Backup ofMatching;
 
     OldRollTest() {
-        // It is never fenced, and so remembers no roll. That lets an outdated founder be elected.
-        site.startOnlyNodeOf("matching-1", firstFile);
         site.await("the founder leads", founder::leads);
         site.world.runFor(World.SECONDS);
         alone = founder.host.disk().backup();
+        ofMatching = matching.host.disk().backup();
     }
 
     @ParameterizedTest
@@ -261,6 +262,7 @@ class OldRollTest {
 
     private static long fencedTerm(Machine receiver) {
         return receiver.status().inputs().stream()
+                .filter(input -> !input.name().startsWith("results"))
                 .mapToLong(input -> input.fence().term())
                 .max()
                 .orElse(0);
@@ -274,6 +276,8 @@ class OldRollTest {
     /** Each restart raises its term. */
     private void goBack(int restarts) {
         swapDisk(founder, alone);
+        swapDisk(matching, ofMatching);
+        matching.start();
         founder.file = firstFile;
         restart(1 + restarts);
         site.world.runFor(World.SECONDS);

@@ -154,8 +154,9 @@ final class Site {
 
         CompletableFuture<?> control(LongFunction<NodeMessage.Control> request) {
             NodeMessage.Control kind = request.apply(0);
-            boolean recovers =
-                    kind instanceof NodeMessage.ForceAdmission || (kind instanceof NodeMessage.Invite && !leads());
+            boolean recovers = kind instanceof NodeMessage.ForceAdmission
+                    || kind instanceof NodeMessage.ElectUnconfirmed
+                    || (kind instanceof NodeMessage.Invite && !leads());
             Identity by = recovers ? Identity.RECOVERY : OPERATOR;
             return ask(by, connection -> connection.control(request, PATIENCE));
         }

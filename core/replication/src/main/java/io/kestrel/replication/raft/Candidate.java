@@ -206,7 +206,7 @@ final class Candidate implements Role {
         }
         if (silent.isEmpty() && roles.vetting().isWanted(platform.nanoTime())) {
             return "most nodes of another group to confirm its group's members, or all if they have rebooted too,"
- + " since its disk may be an old one. Start them";
+                    + " since its disk may be an old one. Start them";
         }
         if (pre && preVotes.size() == history.membership.current().size()) {
             return "most members have lost data, so accepted input may be gone; restore a disk, or force this node's admission";

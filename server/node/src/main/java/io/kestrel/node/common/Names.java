@@ -32,7 +32,8 @@ final class Names {
     private static boolean isValid(NodeMessage.ChangeMembers change) {
         return areValid(change.members())
                 && change.others().stream()
-                        .allMatch(other -> other.name().matches("(oms|matching|bus)-[1-9][0-9]{0,2}") && areValid(other.members()));
+                        .allMatch(other -> other.name().matches("(oms|matching|bus)-[1-9][0-9]{0,2}")
+                                && areValid(other.members()));
     }
 
     private static boolean areValid(List<Member> members) {

@@ -83,7 +83,8 @@ final class RollNotice {
     private void tell(String group, Member member, Lineage roll) {
         survey.ask(
                 member,
-                call -> new NodeMessage.KeepRoll(call, node.group(), node.config().generation(), roll),
+                call -> new NodeMessage.KeepRoll(
+                        call, node.group(), node.config().generation(), roll),
                 done -> keptBy.put(group, roll));
     }
 }

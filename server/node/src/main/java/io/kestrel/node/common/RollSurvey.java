@@ -5,13 +5,13 @@ import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.raft.Lag;
 import io.kestrel.replication.raft.Vetting;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Senders;
 import io.kestrel.stream.apply.MachineAdapter;
-import io.kestrel.protocol.Since;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,8 @@ public final class RollSurvey {
     private static final long ROUND_NS = 1_000_000_000;
 
     /** A node's answer to {@link NodeMessage.GetRoll}. One that is {@code recovering} may have an old disk and not know it. */
-    public record Answer(Lineage roll, boolean lostData, @Since(7) boolean recovering) {
+    public record Answer(
+            Lineage roll, boolean lostData, @Since(7) boolean recovering) {
         static final Codec<Answer> CODEC = Codec.of(Answer.class);
     }
 
@@ -78,8 +79,10 @@ public final class RollSurvey {
                 senders.learn(roll.group(), roll.generation(), roll.lineage());
             }
         });
-        return Answer.CODEC.encode(
-                new Answer(senders.rollOf(question.group(), question.generation()), lag.hasLostData(), lag.replica().isRecovering()));
+        return Answer.CODEC.encode(new Answer(
+                senders.rollOf(question.group(), question.generation()),
+                lag.hasLostData(),
+                lag.replica().isRecovering()));
     }
 
     /** Returns why a request cannot be carried out yet, or else what carrying it out returns. */
@@ -114,7 +117,8 @@ public final class RollSurvey {
 
     /** Whether the answers include one from a current disk of each majority that can have committed a roll. */
     private boolean hasToldAll(List<Member> members) {
-        List<Answer> given = members.stream().map(answers::get).filter(Objects::nonNull).toList();
+        List<Answer> given =
+                members.stream().map(answers::get).filter(Objects::nonNull).toList();
         boolean complete = given.size() == members.size() || vetting.isHostLost();
         long counted = given.stream()
                 .filter(answer -> !answer.lostData() && (complete || !answer.recovering()))

@@ -1,6 +1,5 @@
 package io.kestrel.node.oms;
 
-import io.kestrel.replication.DivergedException;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.LedgerQuorum;
 import io.kestrel.config.NodeConfig;
@@ -27,6 +26,7 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Unconfirmed;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
+import io.kestrel.replication.DivergedException;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.buffer.MessageBuffer;
 import io.kestrel.stream.intake.ResultIntake;
@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An order-management node: it takes gateways' batches, reads results from the bus, and sends orders, trades and reports on. */
 public final class OmsProgram implements Program {
-    private static final String FLIPPED_BIT = "a count in its state has changed without a write; test this host's memory";
+    private static final String FLIPPED_BIT =
+            "a count in its state has changed without a write; test this host's memory";
 
     private final CommonParts node;
     private final Routes routes;

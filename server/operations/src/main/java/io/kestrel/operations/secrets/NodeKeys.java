@@ -96,7 +96,9 @@ public final class NodeKeys implements KeyCheck, Credentials {
         }
         Identity caller = Proofs.claim(proof).identity();
         return requireNonNull(vouchers)
-                .ask(proof, node.group().equals(NodeConfig.API) || caller.scope().isOfAccount());
+                .ask(
+                        proof,
+                        node.group().equals(NodeConfig.API) || caller.scope().isOfAccount());
     }
 
     @Override

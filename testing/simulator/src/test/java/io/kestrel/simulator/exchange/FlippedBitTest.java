@@ -6,10 +6,10 @@ import io.kestrel.oms.tables.Accounts;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.replication.DivergedException;
 import io.kestrel.simulator.world.World;
 import io.kestrel.state.BadMemory;
@@ -137,7 +137,10 @@ public class FlippedBitTest {
         LongArray venue = (LongArray) partOf(leader, "state.venue.fields");
         flipABitOf(leader, venue.lineOf(VenueTable.STRAY_RESULTS), 0);
 
-        assertThat(leader.status().orElseThrow().alarms()).singleElement().asString().contains("test this host's memory");
+        assertThat(leader.status().orElseThrow().alarms())
+                .singleElement()
+                .asString()
+                .contains("test this host's memory");
         world.runFor(World.SECONDS);
         assertThat(diverged).containsOnly(leader.name());
         assertThat(balances()).isEqualTo(before);
