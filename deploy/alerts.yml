@@ -85,8 +85,16 @@ groups:
           summary: '{{ $labels.group }} keeps changing its leader'
           runbook: 'The old leader''s log says why it stepped down. Look for pauses, a busy host or packet loss before raising `election_timeout_ms`.'
 
+      - alert: KestrelDateInDoubt
+        expr: kestrel_alarm{alarm=~"date_disputed|date_guessed"} > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.group }} cannot tell the date ({{ $labels.alarm }})'
+          runbook: 'Trading goes on, but statements may be refused. Check the clocks of all hosts, and set any that is wrong. If the alert stays, run `kestrel set-time`.'
+
       - alert: KestrelAlarm
-        expr: kestrel_alarm > 0
+        expr: kestrel_alarm{alarm!~"date_disputed|date_guessed"} > 0
         for: 15s
         labels: {severity: critical}
         annotations:

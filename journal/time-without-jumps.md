@@ -44,6 +44,7 @@ An order's path gains no hop and no wait. A block of orders carries two more num
 | Matching keeps its clocks until a sender gives a date | After a reboot onto fast clocks its first entries would expire every order, and leave the log ahead for good | Its entries keep the log's last time until a sender calls |
 | Matching's clocks never count | If order management reboots onto slow clocks beside a matching group with right ones, an expired order would trade. 0.6.0 cancelled it | A date that matching has taken whole is a guess while its own clocks are ahead, and expiries go by those |
 | The leader's first command logs the guess | Raft's own first entry comes before it, with the guessed date. After a second power cut between the two, the guess would be found in the log and trusted | That entry repeats the log's last time. The guess also travels with the date, so it outlasts the upgrade from rules that cannot log it |
+| Refusing closings keeps a day open | A statement needs no closing once a change from after midnight is posted. `SetTimeTest` printed a finished day under a guess, which `set-time` then changed. Demanding a closing would end statements while order management is down | Each change says if its time is a guess, and such a one ends no day |
 | `set-time` closes the senders' links | A second way to lose blocks, for a rare command | It goes round the groups until a round moves nothing |
 | `set-time` ends with a closing | Run against clocks that are still ahead, it would close days to come, for good | The closing is left out if the operator's own clock is over a minute behind the new date |
 

@@ -15,13 +15,15 @@ import java.util.List;
  * @param afterTradeId the last ID of the same group's trades stream at that moment
  * @param number the change's entry in the audit trail, shared by all its messages; zero in an opening or a mark
  * @param marks at most one. Readers that only add up balances need none, so they come with an event that moves nothing
+ * @param guessed whether its time rests on a date that no operator has confirmed, so that it proves no day over
  */
 public record Change(
         long timeMs,
         long afterTradeId,
         long number,
         Event event,
-        @Since(3) List<Mark> marks) {
+        @Since(3) List<Mark> marks,
+        @Since(7) boolean guessed) {
     public static final Codec<Change> CODEC = Codec.of(Change.class);
 
     /** The most UTF-8 bytes of a transfer's key or a key's subject, so that every message fits in 255. */
@@ -29,6 +31,10 @@ public record Change(
 
     public Change(long timeMs, long afterTradeId, long number, Event event) {
         this(timeMs, afterTradeId, number, event, List.of());
+    }
+
+    public Change(long timeMs, long afterTradeId, long number, Event event, List<Mark> marks) {
+        this(timeMs, afterTradeId, number, event, marks, false);
     }
 
     public boolean isClosing() {

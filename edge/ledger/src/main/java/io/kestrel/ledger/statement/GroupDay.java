@@ -45,6 +45,9 @@ final class GroupDay implements Replay.Visitor {
     /** A date that would move a midnight has been overruled only by the clocks' return. */
     private boolean undecided;
 
+    /** The day's end rests on a date that may yet be overruled. */
+    private boolean guessed;
+
     /** By matching group, a result beyond which the day has no fill. Null until a change has followed the day. */
     private @Nullable Long2LongHashMap lastResults;
 
@@ -108,6 +111,9 @@ final class GroupDay implements Replay.Visitor {
         }
         if (lastResults == null) {
             return unposted(day.endMs);
+        }
+        if (guessed) {
+            return "the date of oms-" + outline.group + " is a guess, until kestrel set-time confirms it";
         }
         for (Replay other : takers) {
             for (var last : lastResults.entrySet()) {
@@ -190,6 +196,7 @@ final class GroupDay implements Replay.Visitor {
     @Override
     public void onChange(Change change) {
         opened |= started && !stopped && futureMs == 0;
+        guessed |= ended && lastResults == null && change.guessed() && !outline.isFinalAfter(replay.closings());
         if (ended && lastResults == null && replay.hasPlacedAll(change)) {
             lastResults = replay.settled();
         }

@@ -366,6 +366,18 @@ class DailyStatementTest {
         assertThat(closedAndRead(MONDAY)).contains("1 USD closing 10003.00");
     }
 
+    @Test
+    void aGuessedDateEndsNoDayAlthoughTheReadersClockAgrees() {
+        oneGroup();
+        nowMs = NOON + DAY_MS;
+        changes.get(0).add(new Change(nowMs, 0, 0, new Change.Transferred("in", 0, 1, 1, USD, 100), List.of(), true));
+
+        assertThatThrownBy(this::monday).hasMessageContaining("kestrel set-time");
+
+        close(NOON + 1);
+        assertThat(closedAndRead(MONDAY)).contains("1 USD closing 10001.00");
+    }
+
     /** Only a venue that was founded on wrong clocks, or told to take them, closes a day in advance. */
     @Test
     void aDayThatWasClosedInAdvanceNeverChangesAndLosesNoEntry() {

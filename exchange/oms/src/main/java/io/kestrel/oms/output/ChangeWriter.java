@@ -23,6 +23,7 @@ public final class ChangeWriter {
 
     private final Outbox changes;
     private final Outbox trades;
+    private final LongArray dateIsAGuess;
 
     /**
      * The last fill that is in another group's trades and has yet to be marked, if its matching group is not zero. The mark
@@ -33,6 +34,7 @@ public final class ChangeWriter {
     public ChangeWriter(OmsState state, Outbox changes, Outbox trades) {
         this.changes = changes;
         this.trades = trades;
+        dateIsAGuess = state.dateIsAGuess;
         unmarked = state.sinceRules3.array(2);
     }
 
@@ -57,10 +59,12 @@ public final class ChangeWriter {
         if (event instanceof Change.Transferred moved && !moved.reversal().isEmpty()) {
             version = moved.reversal().get(0).bust().auction() ? 6 : 5;
         }
-        if (event instanceof Change.OpeningStarted started && started.cutoffLines() > 0) {
+        boolean guessed = dateIsAGuess.get(0) != 0;
+        if (guessed || (event instanceof Change.OpeningStarted started && started.cutoffLines() > 0)) {
             version = 7;
         }
-        Change.CODEC.write(new Change(timeMs, trades.lastId(), number, event, marks), changes.begin(), version);
+        Change.CODEC.write(
+                new Change(timeMs, trades.lastId(), number, event, marks, guessed), changes.begin(), version);
         changes.end();
     }
 

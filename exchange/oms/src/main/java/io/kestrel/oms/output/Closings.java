@@ -26,7 +26,6 @@ public final class Closings {
     /** Whether the last closing was for a return, so that a reader's must follow even in the same second. */
     private final LongArray awaitsReader;
 
-    /** While it is, the leader lets no reader close a day. */
     private final LongArray dateIsAGuess;
 
     /** {@code settledThrough} gives the last result that has been applied of a matching group. */
@@ -36,7 +35,7 @@ public final class Closings {
         this.settledThrough = settledThrough;
         lastSecond = state.sinceRules3.array(1);
         awaitsReader = state.sinceRules6.array(1);
-        dateIsAGuess = state.sinceRules7.array(1);
+        dateIsAGuess = state.dateIsAGuess;
     }
 
     /** The third rules start in a group that has already written its opening. */

@@ -62,6 +62,9 @@ public final class OmsState {
     public final RestoredAccounts restored = new RestoredAccounts(sinceRules6, accounts);
     public final LoggedTick tick = new LoggedTick(sinceRules7, venue);
 
+    /** One while the date is a guess. The leader then lets no reader close a day, and each change says so. */
+    public final LongArray dateIsAGuess = sinceRules7.array(1);
+
     /** How many groups the built-in bus has, for commands to compare their file with. Zero until a leader has said. */
     public final LongArray busGroups = sinceRules4.array(1);
 

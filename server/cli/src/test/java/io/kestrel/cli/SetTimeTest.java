@@ -1,0 +1,91 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.kestrel.lab.drill.Need;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.ClusterStatus;
+import io.kestrel.platform.real.disk.SharedScratchpad;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes that come back under other clocks. */
+class SetTimeTest {
+    /** It is noon there, so that no day ends meanwhile. */
+    private final ZoneOffset zone =
+            ZoneOffset.ofHours(12 - OffsetDateTime.now(ZoneOffset.UTC).getHour());
+
+    @TempDir
+    Path dir;
+
+    @BeforeEach
+    void needFaketime() {
+        assumeTrue(Need.FAKETIME.isMet(), "this needs libfaketime");
+    }
+
+    @Test
+    void clocksThatWereSetForwardCloseNoDayUntilTheOperatorHasThemTaken() throws IOException {
+        try (var local = new TestCluster(dir)) {
+            local.runUnderClock("-1d", "up --instruments 4 --accounts 20 --feeds 0 --port " + local.port())
+                    .lines();
+            local.ok("deposit --account 1 --asset 0 --amount 7 --id yesterday");
+            local.ok("down");
+            local.ok("up");
+
+            awaitAlarm(local, "behind most of its hosts' clocks");
+            assertThat(local.run("status").out()).contains("kestrel set-time");
+            local.run(statementOf(-1)).failedWith(1, "kestrel set-time");
+            assertThat(local.ok("set-time")).anyMatch(line -> line.startsWith("matching-1 has moved its date forward"));
+
+            local.ok("deposit --account 1 --asset 0 --amount 5 --id today");
+            assertThat(String.join("\n", local.ok(statementOf(-1))))
+                    .contains("yesterday")
+                    .doesNotContain("today");
+            assertThat(local.run("status").out()).doesNotContain("set-time");
+        }
+    }
+
+    @Test
+    void aRebootOntoClocksThatAreAheadBooksNothingOnTheFalseDay() throws IOException {
+        try (var local = new TestCluster(dir).up("--replicas 1");
+                Cluster cluster = local.open()) {
+            local.ok("down");
+            for (var node : cluster.config().nodes()) {
+                SharedScratchpad.delete(cluster.config().id(), node.name());
+            }
+            local.runUnderClock("+2d", "up").lines();
+            local.ok("deposit --account 1 --asset 0 --amount 7 --id misdated");
+            local.runUnderClock("+2d", statementOf(0)).failedWith(1, "after a long outage");
+            local.ok("down");
+            local.ok("up");
+
+            assertThat(local.ok("set-time")).anyMatch(line -> line.startsWith("oms-1 has moved its date back"));
+
+            local.awaitStatus("no alarm", status -> alarmsOf(status).isEmpty());
+            assertThat(local.ok(statementOf(0))).anyMatch(row -> row.contains("misdated"));
+        }
+    }
+
+    private String statementOf(int daysAhead) {
+        return "statement --date " + OffsetDateTime.now(zone).toLocalDate().plusDays(daysAhead) + " --zone=" + zone;
+    }
+
+    private static void awaitAlarm(TestCluster local, String words) throws IOException {
+        local.awaitStatus("the alarm", status -> alarmsOf(status).contains(words));
+    }
+
+    private static String alarmsOf(ClusterStatus status) {
+        return status.nodes().stream()
+                .flatMap(node -> Stream.ofNullable(node.replica()))
+                .flatMap(replica -> replica.alarms().stream())
+                .collect(Collectors.joining("\n"));
+    }
+}
