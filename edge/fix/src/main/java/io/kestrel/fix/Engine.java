@@ -196,7 +196,19 @@ final class Engine {
             if (calm && orders != null && takeIfUsual(text, orders)) {
                 return;
             }
+            if (FixFramer.isGarbled(text)) {
+                return;
+            }
+            if (!text.startsWith(FixFramer.BEGIN_STRING)) {
+                logOut(WRONG_VERSION);
+                return;
+            }
             Message message = MessageUtils.parse(session, text);
+            if (!hasSequence(message)) {
+                logOut("MsgSeqNum is missing or is not a number");
+                return;
+            }
+            Corrections.apply(message);
             holdIfLogout(message);
             if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.LOGON)) {
                 takeLogon(text, message);
@@ -234,6 +246,14 @@ final class Engine {
         message.getHeader().setString(SendingTime.FIELD, Timestamps.text(receivedMs));
         timed().next(message);
         settle();
+    }
+
+    private static boolean hasSequence(Message message) {
+        try {
+            return message.getHeader().getInt(MsgSeqNum.FIELD) >= 0;
+        } catch (FieldNotFound | FieldException malformed) {
+            return false;
+        }
     }
 
     /** Says why, and waits for no answer. */
@@ -384,8 +404,7 @@ final class Engine {
         if (!header.isSetField(OrigSendingTime.FIELD)) {
             return 0;
         }
-        long ageMs = epochMs(header.getUtcTimeStamp(SendingTime.FIELD))
-                - epochMs(header.getUtcTimeStamp(OrigSendingTime.FIELD));
+        long ageMs = header.getTimeMs(SendingTime.FIELD) - header.getTimeMs(OrigSendingTime.FIELD);
         return Math.max(0, Math.min(ageMs, MOST_RESEND_AGE_MS));
     }
 
@@ -462,7 +481,7 @@ final class Engine {
     /** The library judges a message's age at its turn, and ends the session for one of two minutes. */
     private void allowForWait(Message.Header header) {
         try {
-            long sentMs = epochMs(header.getUtcTimeStamp(SendingTime.FIELD));
+            long sentMs = Timestamps.parse(SendingTime.FIELD, header.getString(SendingTime.FIELD));
             if (receivedMs - sentMs > HALF_MOST_AGE_MS) {
                 header.setString(
                         SendingTime.FIELD, Timestamps.text(Math.min(receivedMs, sentMs + receivedMs - waitingSinceMs)));
@@ -472,17 +491,12 @@ final class Engine {
         }
     }
 
-    private static long epochMs(LocalDateTime utc) {
-        return utc.toInstant(ZoneOffset.UTC).toEpochMilli();
-    }
-
     /** The library would answer at once, even across a gap. As a Heartbeat it only takes its turn. */
     private void holdIfLogout(Message message) throws FieldNotFound {
         Message.Header header = message.getHeader();
         if (session.isLoggedOn()
                 && !session.isLogoutSent()
-                && header.getString(MsgType.FIELD).equals(MsgType.LOGOUT)
-                && header.isSetField(MsgSeqNum.FIELD)) {
+                && header.getString(MsgType.FIELD).equals(MsgType.LOGOUT)) {
             if (header.getInt(MsgSeqNum.FIELD) >= session.getExpectedTargetNum()) {
                 logoutSequence = header.getInt(MsgSeqNum.FIELD);
             }
@@ -495,12 +509,10 @@ final class Engine {
 
     /** One message far ahead is enough to start a resend, which is open-ended and so brings the others again. */
     private boolean isWorthQueueing(Message message) throws FieldNotFound {
-        if (!message.getHeader().isSetField(MsgSeqNum.FIELD)) {
-            return true;
-        }
         int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
         int expected = session.getExpectedTargetNum();
-        if (sequence - expected <= QUEUED_SEQUENCES) {
+        // A reset that is no gap fill counts whatever its number.
+        if (sequence - expected <= QUEUED_SEQUENCES || Corrections.isReset(message, false)) {
             return true;
         }
         // Both sides may be waiting for a resend, so the trader's own request is always served.

@@ -145,8 +145,8 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     }
 
     @Override
-    public boolean isUpgraded() {
-        return !isDropCopy() && session().takesTerms();
+    public boolean takesMemos() {
+        return !isDropCopy();
     }
 
     /** Every earlier connection is now fenced, so the session's notes and the account's requests stand still. */
@@ -224,7 +224,6 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
             loaded.setDeadlines(sinceNs -> session().deadlineAfter(sinceNs, deadlineMs));
         }
         loaded.carryDeadlinesBy(session()::carryOver);
-        loaded.takeTermsWhile(session()::takesTerms);
         loaded.retellStatesBy(notices::tellAll);
         loaded.logBy(line ->
                 server.loop().log("the FIX session of account " + session().account() + " " + line));

@@ -7,46 +7,102 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
-/** Cuts a byte stream into FIX messages by their BodyLength. The engine checks what is inside. */
+/**
+ * Cuts a byte stream into FIX messages, of any version, by their BodyLength. The engine checks what is inside. The bytes between
+ * messages are passed on as {@link #isGarbled garbled}, since they too take time and fill the socket.
+ */
 final class FixFramer extends ByteToMessageDecoder {
     static final int MAX_BODY_BYTES = 4 << 10;
-
     static final String BEGIN_STRING = "8=FIX.4.4\u0001";
 
-    private static final String START = BEGIN_STRING + "9=";
+    private static final String GARBLED = "?";
+
+    /** In these, {@code #} stands for a digit. */
+    private static final String START = "8=FIX.#.#\u00019=";
+
+    private static final String LATER_START = "8=FIXT.#.#\u00019=";
+    private static final String TRAILER = "\u000110=###\u0001";
+
     private static final int MAX_LENGTH_DIGITS = 9;
-    private static final int TRAILER_BYTES = "10=000\u0001".length();
+
+    /** In place of a place in the buffer: it does not fit there, or that depends on bytes that have yet to come. */
+    private static final int NO = -1;
+
+    private static final int NOT_YET = -2;
+
+    static boolean isGarbled(String text) {
+        return text.startsWith(GARBLED);
+    }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
         int start = in.readerIndex();
-        int bodyBytes = 0;
-        for (int at = 0; at < in.readableBytes(); at++) {
-            byte next = in.getByte(start + at);
-            if (at < START.length()) {
-                require(next == START.charAt(at), in, "a message must start with 8=FIX.4.4 and BodyLength");
-            } else if (next != 1) {
-                boolean digit = next >= '0' && next <= '9' && at < START.length() + MAX_LENGTH_DIGITS;
-                bodyBytes = 10 * bodyBytes + next - '0';
-                require(
-                        digit && bodyBytes <= MAX_BODY_BYTES,
-                        in,
-                        "BodyLength must be a number of at most " + MAX_BODY_BYTES);
-            } else {
-                int messageBytes = at + 1 + bodyBytes + TRAILER_BYTES;
-                if (in.readableBytes() >= messageBytes) {
-                    out.add(in.toString(start, messageBytes, StandardCharsets.ISO_8859_1));
-                    in.skipBytes(messageBytes);
-                }
-                return;
-            }
+        int end = endOfMessage(in, start);
+        while (end == NO) {
+            end = endOfMessage(in, ++start);
+        }
+        if (start > in.readerIndex()) {
+            out.add(GARBLED + read(in, start));
+        }
+        if (end != NOT_YET) {
+            out.add(read(in, end));
         }
     }
 
-    private static void require(boolean condition, ByteBuf in, String rule) {
-        if (!condition) {
-            in.skipBytes(in.readableBytes());
-            throw new MalformedException(rule);
+    private static String read(ByteBuf in, int end) {
+        return in.readCharSequence(end - in.readerIndex(), StandardCharsets.ISO_8859_1)
+                .toString();
+    }
+
+    private static int endOfMessage(ByteBuf in, int start) {
+        int digits = endOf(START, in, start);
+        digits = digits == NO ? endOf(LATER_START, in, start) : digits;
+        if (digits < 0) {
+            return digits;
         }
+        int bodyBytes = 0;
+        int at = digits;
+        for (; at < in.writerIndex() && at - digits < MAX_LENGTH_DIGITS && isDigit(in.getByte(at)); at++) {
+            bodyBytes = 10 * bodyBytes + in.getByte(at) - '0';
+        }
+        if (bodyBytes > MAX_BODY_BYTES) {
+            in.skipBytes(in.readableBytes());
+            throw new MalformedException("BodyLength must be at most " + MAX_BODY_BYTES);
+        }
+        if (at == in.writerIndex()) {
+            return NOT_YET;
+        }
+        if (at == digits || in.getByte(at) != 1) {
+            return NO;
+        }
+        int end = endOf(TRAILER, in, at + bodyBytes);
+        return end == NOT_YET && hasNextMessage(in, at) ? NO : end;
+    }
+
+    /** A BodyLength that is too high must not hold up the messages that follow. */
+    private static boolean hasNextMessage(ByteBuf in, int body) {
+        for (int at = body; at < in.writerIndex(); at++) {
+            if (endOf(START, in, at) >= 0 || endOf(LATER_START, in, at) >= 0) {
+                return endOf(TRAILER, in, at - TRAILER.length()) == at;
+            }
+        }
+        return false;
+    }
+
+    private static int endOf(String pattern, ByteBuf in, int start) {
+        for (int i = 0; i < pattern.length(); i++) {
+            if (start + i >= in.writerIndex()) {
+                return NOT_YET;
+            }
+            byte next = in.getByte(start + i);
+            if (pattern.charAt(i) == '#' ? !isDigit(next) : next != pattern.charAt(i)) {
+                return NO;
+            }
+        }
+        return start + pattern.length();
+    }
+
+    private static boolean isDigit(byte next) {
+        return next >= '0' && next <= '9';
     }
 }

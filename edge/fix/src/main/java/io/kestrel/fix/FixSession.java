@@ -143,11 +143,6 @@ final class FixSession extends ApplicationAdapter {
         carryOver = toPresentTime;
     }
 
-    /** The newer kinds of order are taken once order management knows them. */
-    void takeTermsWhile(BooleanSupplier upgraded) {
-        entry.takeTermsWhile(upgraded);
-    }
-
     /** Notices are not stored, so a resend fills their places, and the trader's engine then drops those that it had queued. */
     void retellStatesBy(Runnable teller) {
         tellStates = teller;
@@ -446,7 +441,7 @@ final class FixSession extends ApplicationAdapter {
 
     /** Its request, which tells watchers the ClOrdID. */
     private Request named(Ticket ticket) {
-        ticket.request.clientOrderId = sessionNotes.isUpgraded() ? ticket.clOrdId : "";
+        ticket.request.clientOrderId = sessionNotes.takesMemos() ? ticket.clOrdId : "";
         if (ticket.namesLots) {
             Addendum.markNamedLots(ticket.request);
         }

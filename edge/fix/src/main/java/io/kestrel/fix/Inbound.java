@@ -92,12 +92,8 @@ final class Inbound {
         return Integer.parseInt(text, fields[place + START], fields[place + END], 10);
     }
 
-    LocalDateTime getUtcTimeStamp(int tag) throws FieldNotFound {
-        try {
-            return UtcTimestampConverter.convertToLocalDateTime(getString(tag));
-        } catch (FieldConvertError e) {
-            throw new FieldException(SessionRejectReason.INCORRECT_DATA_FORMAT_FOR_VALUE, e.getMessage(), tag);
-        }
+    long getTimeMs(int tag) throws FieldNotFound {
+        return Timestamps.parse(tag, getString(tag));
     }
 
     private String valueAt(int place) {

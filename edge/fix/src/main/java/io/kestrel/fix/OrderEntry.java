@@ -53,8 +53,6 @@ final class OrderEntry {
     /** That of the present message. */
     private int sequence;
 
-    private BooleanSupplier takesTerms = () -> true;
-
     OrderEntry(
             Tickets tickets,
             SessionRoom room,
@@ -77,10 +75,6 @@ final class OrderEntry {
     /** For the next message's request. */
     void setDeadline(Deadline next) {
         deadline = next;
-    }
-
-    void takeTermsWhile(BooleanSupplier upgraded) {
-        takesTerms = upgraded;
     }
 
     void onMessage(Inbound message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
@@ -120,10 +114,6 @@ final class OrderEntry {
             requireNoDoubt(message, OrdRejReason.STALE_ORDER);
             Rejection.unless(!isFull(), OrdRejReason.ORDER_EXCEEDS_LIMIT, FULL);
             OrderTerms terms = OrderTerms.of(message, replies.listings());
-            Rejection.unless(
-                    !terms.hasTerms() || takesTerms.getAsBoolean(),
-                    OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC,
-                    "the venue takes no such order before it is upgraded");
             terms.writeTo(ticket.request);
             ticket.market = terms.market();
             ticket.namesLots = ticket.request.looksLikeCashAlone() && message.isSetField(OrderQty.FIELD);

@@ -104,11 +104,6 @@ record OrderTerms(
                 stops ? ticks(order, StopPx.FIELD, "StopPx", listed) : 0);
     }
 
-    /** Whether it needs the fifth rules. */
-    boolean hasTerms() {
-        return (options | expiryMs | stopPrice) != 0;
-    }
-
     /** Whether a replace leaves alone the terms that an amend cannot change. */
     boolean keepsTermsOf(Request order) {
         return rests(order.tif)
@@ -143,13 +138,7 @@ record OrderTerms(
     private static long expiryOf(Inbound order) throws FieldNotFound, Rejection {
         boolean ends = order.is(TIME_IN_FORCE, GOOD_TILL_DATE);
         supported(ends == order.isSetField(ExpireTime.FIELD), "TimeInForce 6 and ExpireTime go together");
-        return ends
-                ? Math.max(
-                        1,
-                        order.getUtcTimeStamp(ExpireTime.FIELD)
-                                .toInstant(ZoneOffset.UTC)
-                                .toEpochMilli())
-                : 0;
+        return ends ? Math.max(1, order.getTimeMs(ExpireTime.FIELD)) : 0;
     }
 
     private static int selfTradeOf(Inbound order) throws Rejection {

@@ -66,8 +66,8 @@ final class SessionNotes {
             return false;
         }
 
-        /** Whether the group is known to have started the fifth rules. */
-        boolean isUpgraded();
+        /** Whether requests may carry {@link Memos} and client order IDs. */
+        boolean takesMemos();
     }
 
     private final Keeper keeper;
@@ -95,12 +95,12 @@ final class SessionNotes {
         return keeper.isDropCopy();
     }
 
-    boolean isUpgraded() {
-        return keeper.isUpgraded();
+    boolean takesMemos() {
+        return keeper.takesMemos();
     }
 
     boolean isLazy() {
-        return room.isAmple() && isUpgraded();
+        return room.isAmple() && takesMemos();
     }
 
     /** What a keeper answers that keeps nothing. */

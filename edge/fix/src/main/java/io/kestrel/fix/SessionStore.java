@@ -178,7 +178,7 @@ final class SessionStore implements MessageStore {
     }
 
     void save(Runnable then) {
-        if (format != FORMAT && sessionNotes.isUpgraded()) {
+        if (format != FORMAT && sessionNotes.takesMemos()) {
             format = FORMAT;
             answersSave = sessionNotes.nextSave();
         }

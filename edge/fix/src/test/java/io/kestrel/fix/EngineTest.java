@@ -174,6 +174,28 @@ class EngineTest {
     }
 
     @Test
+    void aSilentFirmIsAskedBeforeItIsGivenUp() {
+        pass(7_500);
+        assertThat(sent()).contains("35=1");
+        pass(4_500);
+
+        assertThat(outbox.isDisconnected()).isTrue();
+    }
+
+    @Test
+    void aMessageInALeapSecondIsTaken() {
+        elapsedMs += TimeUnit.HOURS.toMillis(12);
+        emptyMs = elapsedMs;
+        Message probe = fromTrader(MsgType.TEST_REQUEST, 0);
+        probe.getHeader().setString(SendingTime.FIELD, "20200202-23:59:60.250");
+        probe.setString(TestReqID.FIELD, "leap");
+        receive(probe.toString());
+
+        assertThat(sent()).contains("112=leap");
+        assertThat(outbox.isDisconnected()).isFalse();
+    }
+
+    @Test
     void aResendIsNeverDatedBeforeItsOriginal() {
         engine.send(Replies.news("Headline", "Text"));
         String stored = sent();

@@ -79,7 +79,7 @@ final class FakeKeeper implements SessionNotes.Keeper {
     }
 
     @Override
-    public boolean isUpgraded() {
+    public boolean takesMemos() {
         return upgraded;
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.fix;
 
+import quickfix.field.converter.UtcTimestampConverter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.ZoneOffset;
@@ -76,9 +77,7 @@ class UsualOrdersTest {
             }
             assertThat(order.sequence()).isIn(-1, expected.getInt(34));
             assertThat(order.sentMs())
-                    .isEqualTo(expected.getUtcTimeStamp(52)
-                            .toInstant(ZoneOffset.UTC)
-                            .toEpochMilli());
+                    .isEqualTo(UtcTimestampConverter.convertToLocalDateTime(expected.getString(52)).toInstant(ZoneOffset.UTC).toEpochMilli());
         }
         assertThat(usual).isBetween(10_000, 100_000);
     }
