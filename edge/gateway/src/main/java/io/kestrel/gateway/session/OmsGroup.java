@@ -1,5 +1,7 @@
 package io.kestrel.gateway.session;
 
+import java.util.concurrent.TimeUnit;
+import java.util.ArrayDeque;
 import io.kestrel.client.Caller;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.gateway.session.listing.Listings;
@@ -27,6 +29,11 @@ final class OmsGroup {
      */
     private static final long OUT_OF_SIGHT_NS = 2_600_000_000L;
 
+    private static final long LEASE_NS = TimeUnit.MILLISECONDS.toNanos(Submission.LEASE_MS);
+
+    /** A session that this gateway has closed, and whose trader may return until {@link #inSightNs} is {@code dueNs}. */
+    private record Absent(int account, long token, long dueNs) {}
+
     final int number;
     final Submitter submitter;
     final ReportSource source;
@@ -39,7 +46,12 @@ final class OmsGroup {
     private final Caller caller;
     private final Lease lease;
     private final Saves saves;
+    private final ArrayDeque<Absent> absent = new ArrayDeque<>();
     private long ledNs;
+    private long polledNs;
+
+    /** For how long a leader has been in sight, in all. Nobody can log on without one. */
+    private long inSightNs;
 
     OmsGroup(Platform platform, ClusterConfig config, int number, Key nodeKey) {
         this.number = number;
@@ -58,6 +70,7 @@ final class OmsGroup {
         submitter.onStartingOver(feed::abandonIfFollowing);
         this.catchUp = new CatchUp(platform, feed, source);
         this.ledNs = platform.nanoTime();
+        this.polledNs = ledNs;
         this.lease = new Lease(platform.random().nextLong(), submitter, this::call, ledNs);
     }
 
@@ -88,6 +101,10 @@ final class OmsGroup {
     void logOut(int account, long token) {
         Submission.disconnect(submitter.control(), account, token);
         lease.onLogOut(account, token);
+    }
+
+    void logOutAfterLease(int account, long token) {
+        absent.add(new Absent(account, token, inSightNs + LEASE_NS));
     }
 
     boolean isHeldUp() {
@@ -141,9 +158,15 @@ final class OmsGroup {
         source.poll(nowNs);
         if (submitter.isInSight()) {
             ledNs = nowNs;
+            inSightNs += nowNs - polledNs;
         } else if (nowNs - ledNs > OUT_OF_SIGHT_NS) {
             ledNs = nowNs;
             feed.abandon("this gateway sees no leader of " + name);
+        }
+        polledNs = nowNs;
+        while (!absent.isEmpty() && absent.element().dueNs <= inSightNs) {
+            Absent gone = absent.remove();
+            logOut(gone.account, gone.token);
         }
         lease.poll(nowNs);
         submitter.poll(nowNs);

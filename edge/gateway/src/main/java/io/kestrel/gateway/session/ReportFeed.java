@@ -141,7 +141,7 @@ final class ReportFeed implements Reading.Sink {
     }
 
     private void closeAll(String cause) {
-        all().forEach(session -> session.close(CloseCause.UNAVAILABLE, cause));
+        all().forEach(session -> session.closeForReturn(cause));
         List.copyOf(brokersByHandle.values()).forEach(leg -> leg.session.close(CloseCause.UNAVAILABLE, cause));
     }
 

@@ -117,11 +117,6 @@ public final class Session extends BaseSession {
         return watch != null;
     }
 
-    /** Whether order management can read an order's options, expiry and stop price. */
-    public boolean takesTerms() {
-        return knowsTime();
-    }
-
     /** Whether its key may have been revoked before the reports that it has yet to be sent. */
     boolean isKeyInDoubt() {
         return watch != null && watch.isAsking();
@@ -335,19 +330,19 @@ public final class Session extends BaseSession {
         return lane != null && stage == Stage.OPEN && share().maySendAway(nowNs);
     }
 
-    /** To cancel-on-disconnect this is like the gateway's death: the orders stay if the trader is back within a lease's time. */
     void sendAway(long nowNs, String cause) {
-        if (closed) {
-            return;
+        if (!closed) {
+            share().onSentAway(nowNs);
+            closeForReturn(cause);
         }
-        share().onSentAway(nowNs);
+    }
+
+    /** To cancel-on-disconnect this is like the gateway's death: the orders stay if the trader is back within a lease's time. */
+    void closeForReturn(String cause) {
         // A watcher has no login, and its token may be a trader's.
-        if (loginSent) {
+        if (loginSent && stage == Stage.OPEN) {
             loginSent = false;
-            sessions.timers()
-                    .at(
-                            nowNs + TimeUnit.MILLISECONDS.toNanos(Submission.LEASE_MS),
-                            () -> requireNonNull(group).logOut(account, logon.token()));
+            requireNonNull(group).logOutAfterLease(account, logon.token());
         }
         close(CloseCause.UNAVAILABLE, cause);
     }

@@ -1,5 +1,7 @@
 package io.kestrel.simulator.exchange;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.simulator.exchange.TradingFloor.OTHER;
 import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
@@ -30,5 +32,26 @@ class CutOffGatewayTest {
         floor.world.runFor(400 * World.MILLIS);
         assertThat(alice.disconnects).singleElement().asString().contains("sees no leader");
         assertThat(alice.answers).hasSize(10);
+    }
+
+    /** The gateway closes her session after 3 s, and she cannot log on anywhere until the group is back. */
+    @ParameterizedTest
+    @CsvSource({"4, true", "12, true", "4, false"})
+    void anOutageOfOrderManagementCancelsOnlyForATraderWhoDoesNotReturn(int seconds, boolean returns) {
+        TradingFloor floor = new TradingFloor();
+        Seat alice = floor.logOn(TradingFloor.FIRST_ACCOUNT, TraderOptions.DEFAULT.withCancelOnDisconnect(), WATCHED);
+        alice.order(1, true, GTC);
+        floor.await("the order rests", () -> alice.answers.size() == 1);
+        List<SimHost> group = floor.exchange.group("oms-1").hosts();
+        group.forEach(SimHost::pause);
+        floor.world.runFor(seconds * World.SECONDS);
+        assertThat(alice.disconnects).isNotEmpty();
+        if (!returns) {
+            floor.desk.cutPower();
+        }
+        group.forEach(SimHost::resume);
+        floor.world.runFor((returns ? 20 : 6) * World.SECONDS);
+
+        assertThat(floor.orders(TradingFloor.FIRST_ACCOUNT)).hasSize(returns ? 1 : 0);
     }
 }
