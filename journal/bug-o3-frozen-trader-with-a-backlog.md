@@ -34,6 +34,9 @@ So `Overrun` now also starts once the room for reading ahead has been full at ev
 "Unheard for two heartbeats" would not have done, as the design first put it. A moving backlog frees room many times a second, so a frozen trader's old bytes are heard all the while. Nor would "not read at the tick", which a tick can miss.
 Starting at once would notice a frozen trader two heartbeats sooner, but would send a live one away for a single long burst.
 
+The first version (see the test below) passed by its timing. With little room, what was kept drained before three heartbeats had passed, so the frozen trader was sent away, and had 5 s to return.
+Now a trader is sent away only once it has been heard after a whole tick of listening. Old bytes that take longer than that to arrive still earn it the 5 s.
+
 `HeldRequestsTest.behindAMovingBacklogHerOrdersGoIfSheFreezesAndOtherwiseSheLosesNothing` has 30,000 requests drain at 1,000 a second: frozen, her order goes within 7 s; alive, she gets every answer and keeps it.
 `TextConnectionTest.aTraderThatFreezesBehindMoreThanIsReadAheadIsClosed` was expected to fail.
 

@@ -80,6 +80,8 @@ final class BinaryConnection implements BrokerPort {
             overrun.onRead(frame.capacity());
             if (!overrun.drops(held.hasRoomFor(frame.capacity()))) {
                 held.add(frame);
+            } else if (!paused && held.isEmpty()) {
+                overrun.onDrained(requireNonNull(session), platform.nanoTime());
             }
             listenAsNeeded();
         } else {

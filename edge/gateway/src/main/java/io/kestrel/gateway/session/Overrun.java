@@ -30,6 +30,11 @@ public final class Overrun {
     private long behindNs;
     private boolean overdue;
 
+    /** Whether it has listened for a whole tick, in which what had waited in the sockets has been read. */
+    private boolean caughtUp;
+
+    private boolean heardSince;
+
     /** The port reads ahead, and has no room for more. */
     public void onFull() {
         wasFull = true;
@@ -43,6 +48,7 @@ public final class Overrun {
         overdue = behind && nowNs - behindNs >= UNHEARD_HEARTBEATS * TimeUnit.MILLISECONDS.toNanos(heartbeatMs);
         boolean listened = listening;
         listening = dropping || overdue || (behind && session.isHeldUp());
+        caughtUp = listened && listening;
         if (!listened || nowNs - roundNs >= ROUND_NS) {
             roundNs = nowNs;
             roundBytes = 0;
@@ -56,6 +62,7 @@ public final class Overrun {
 
     public void onRead(int bytes) {
         roundBytes += bytes;
+        heardSince = caughtUp;
     }
 
     /** Whether the next message is to be dropped. */
@@ -78,9 +85,9 @@ public final class Overrun {
         listening = dropping || overdue;
     }
 
-    /** The session has taken all that was kept, and would take more. */
+    /** The session has taken all that was kept, and would take more. A trader that may have frozen is given no time to return. */
     public void onDrained(BaseSession session, long nowNs) {
-        if (dropping) {
+        if (dropping && heardSince) {
             ((Session) session)
                     .sendAway(nowNs, "more requests waited than this gateway can hold; send the unanswered ones again");
         }
