@@ -70,7 +70,10 @@ class SilentGroupTest {
         NodeStatus before = leader.status().orElseThrow();
         hosts("oms-1").forEach(SimHost::pause);
         world.runFor(3 * World.SECONDS);
-        floor.await("a look is logged", () -> hasUncommitted(leader));
+        // Looks are 500 ms apart and commit in less than the 10 ms between an await's checks, which could miss them all.
+        assertThat(world.runUntil(() -> hasUncommitted(leader), World.SECONDS))
+                .as("a look is logged")
+                .isTrue();
 
         // The disks hold the look up until the leader has yielded, and its heir never stands.
         followers.forEach(follower -> follower.host().disk().setStuck(true));
