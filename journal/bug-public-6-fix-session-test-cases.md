@@ -12,7 +12,7 @@ We then wrote that volume's session-level cases as tests, for trading and for dr
 | 10e: a gap fill to its own number | The library passed over it, and asked for that number again | Reject |
 | 11a: a SequenceReset, not a gap fill, behind a message far ahead | `Engine` dropped it, to bound the library's queue | It counts, whatever its number |
 | 17: EncryptMethod 1 | Taken, and answered with 0 | [Refused](bug-public-2-7-12-fix-logons-and-rejects.md) |
-| 18: OnBehalfOfCompID | Only the library's rejects had DeliverToCompID | Every reply has it. A ticket and its memo keep the route, behind the fields that 0.6.0 reads |
+| 18: OnBehalfOfCompID | Only the library's rejects had DeliverToCompID | Not fixed yet |
 | A SendingTime in a leap second, or in a thirteenth month | Passed the library's lenient check, and then closed the connection in its strict one | Taken, and rejected |
 | An ExpireTime of 23:59:60, or of 30 February | Rejected, and taken for the 28th | Taken as midnight, and rejected |
 
@@ -29,4 +29,4 @@ The last but one would have disconnected, at once, every firm whose clock shows 
 
 **Left.** A data field that holds two whole FIX messages, and is split between reads behind the second's start, is taken for garbled.
 
-**Tests.** `SessionCasesTest`, `DropCopyCasesTest`, `FixFramerTest`, `ExpireTimeTest`, `RoutingTest`, and `EngineTest.aMessageInALeapSecondIsTaken`.
+**Tests.** `SessionCasesTest`, `DropCopyCasesTest`, `FixFramerTest`, `ExpireTimeTest`, and `EngineTest.aMessageInALeapSecondIsTaken`.

@@ -3,8 +3,6 @@ package io.kestrel.fix;
 import io.kestrel.platform.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,18 +1,13 @@
 package io.kestrel.fix;
 
-import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import quickfix.Field;
-import quickfix.FieldConvertError;
-import quickfix.FieldException;
 import quickfix.FieldNotFound;
 import quickfix.Message;
-import quickfix.field.SessionRejectReason;
-import quickfix.field.converter.UtcTimestampConverter;
 
 /** The header and body of a trader's message that has passed the dictionary's checks, without its groups. */
 final class Inbound {

@@ -6,7 +6,6 @@ import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Addendum;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;

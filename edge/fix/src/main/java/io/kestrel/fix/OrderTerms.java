@@ -4,7 +4,6 @@ import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.gateway.session.listing.Listings;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
-import java.time.ZoneOffset;
 import quickfix.FieldNotFound;
 import quickfix.field.CashOrderQty;
 import quickfix.field.Currency;

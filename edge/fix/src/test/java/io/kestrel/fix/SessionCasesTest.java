@@ -1,6 +1,5 @@
 package io.kestrel.fix;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,10 +9,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The session-level test cases of FIX 4.4, volume 2, by their numbers there. Each side has sent its Logon, as message 1.
- * {@link LogonTest} has cases 1S, 2S and 17, {@link EngineTest} those of silence, and {@link FixSessionTest} 16, 18 and 19. */
+ * {@link LogonTest} has cases 1S, 2S and 17, {@link EngineTest} those of silence, and {@link FixSessionTest} 16 and 19. */
 class SessionCasesTest {
     private static final String ANY = "012345A89jrB";
 
@@ -59,7 +59,11 @@ class SessionCasesTest {
     void cases2c2i10dEndTheSessionWithTheirCause(String type, String fields, String cause) {
         assertThat(firm.send(type, fields).read(ANY))
                 .singleElement()
-                .satisfies(logout -> assertThat(logout).containsEntry(35, "5").extractingByKey(58).asString().contains(cause));
+                .satisfies(logout -> assertThat(logout)
+                        .containsEntry(35, "5")
+                        .extractingByKey(58)
+                        .asString()
+                        .contains(cause));
         expectEnded();
     }
 

@@ -1,6 +1,5 @@
 package io.kestrel.fix;
 
-import quickfix.field.converter.UtcTimestampConverter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.ZoneOffset;
@@ -11,6 +10,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import quickfix.DataDictionary;
 import quickfix.Message;
+import quickfix.field.converter.UtcTimestampConverter;
 
 class UsualOrdersTest {
     private static final String HEADER = "34=7 49=FIRM 56=KESTREL 52=20270108-14:30:00.123 ";
@@ -77,7 +77,9 @@ class UsualOrdersTest {
             }
             assertThat(order.sequence()).isIn(-1, expected.getInt(34));
             assertThat(order.sentMs())
-                    .isEqualTo(UtcTimestampConverter.convertToLocalDateTime(expected.getString(52)).toInstant(ZoneOffset.UTC).toEpochMilli());
+                    .isEqualTo(UtcTimestampConverter.convertToLocalDateTime(expected.getString(52))
+                            .toInstant(ZoneOffset.UTC)
+                            .toEpochMilli());
         }
         assertThat(usual).isBetween(10_000, 100_000);
     }

@@ -1,7 +1,5 @@
 package io.kestrel.gateway.session;
 
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayDeque;
 import io.kestrel.client.Caller;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.gateway.session.listing.Listings;
@@ -17,7 +15,9 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 

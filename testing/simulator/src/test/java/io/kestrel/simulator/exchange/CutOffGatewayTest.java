@@ -1,7 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.simulator.exchange.TradingFloor.OTHER;
 import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
@@ -13,6 +11,8 @@ import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CutOffGatewayTest {
     @Test

@@ -70,7 +70,8 @@ class SilentGroupTest {
         NodeStatus before = leader.status().orElseThrow();
         hosts("oms-1").forEach(SimHost::pause);
         world.runFor(3 * World.SECONDS);
-        // Looks are 500 ms apart and commit in less than the 10 ms between an await's checks, which could miss them all.
+        // Looks are 500 ms apart and commit in less than the 10 ms between an await's checks, which could miss them
+        // all.
         assertThat(world.runUntil(() -> hasUncommitted(leader), World.SECONDS))
                 .as("a look is logged")
                 .isTrue();
