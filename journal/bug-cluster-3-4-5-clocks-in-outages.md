@@ -58,3 +58,8 @@ The proof above that steady clocks cannot settle it was right, but it assumed th
 Matching returns from a crash with its own date, and after a reboot takes order management's. The test passes, and `DisputedDateTest` has the reboots.
 
 **Left.** If every host of both groups reboots onto slow clocks, nothing shows how long the outage was. The order then expires when the clocks are set.
+
+## Deadlines since rules 7
+
+Neither group's date judges a deadline any more, so matching may return with any clocks: see [the tick](deadline-tick.md). That closes cluster-3 for deadlines even after a reboot of the whole venue, and what was left of cluster-4.
+`DeadlineTimes` is deleted, and cluster-5's offset and questions are only replayed.

@@ -1,4 +1,4 @@
-# quoin-3: a step back let late orders in on a slow link (open)
+# quoin-3: a step back let late orders in on a slow link
 
 Found on real processes by a model that tested the clients and connectors. It is what is left of [heart-3](bug-heart-3-idle-broker-kept-an-old-time.md).
 
@@ -14,4 +14,7 @@ With no step, none did. It also showed when the step came 0.3 s after the delay 
 | For each link, count the steps since the gateway's estimate last changed | Not built. If that estimate was too early by about the step, it never changes, and deadlines stay short |
 | A batch names the entry that its time goes by, and the leader moves it by `StepBack.since` that entry, as for a stored FIX request | Not built, but the most promising, since it needs no wait at all. The gateway would have to follow each confirmation's steps too, since a slow round trip hides a shorter step from it. That changes every batch, and no time was left to test it |
 
-**Test.** `StandingQueueTest.theyDoSoThroughAStepBack` is expected to fail. `itsOrdersExpire` is the control.
+**Fix.** None of those. Deadlines now go by [a tick](deadline-tick.md) that no step reaches, so nothing is moved and no wait need be known. The batch comes 2 s late, and is refused.
+[The date that follows no jump](time-without-jumps.md) already passed the test by itself, but it still follows a step of about a second, which would have shown the same hole.
+
+**Test.** `StandingQueueTest.theyDoSoThroughAStepBack`, with `itsOrdersExpire` as the control, and `DeadlinePropertyTest`.

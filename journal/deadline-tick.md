@@ -60,4 +60,14 @@ An order's path has no new hop or wait. An entry of order management has about 8
 
 ## Tests
 
-`TickTest` and `DeadlinePropertyTest` in the simulator, and `RemoteClockTest`.
+`DeadlinePropertyTest` jumps any wall clocks by 1 ms to 400 days, and goes by the simulator's true time. We ran its first 24 seeds on 0.6.0's mechanism too (9ea85687).
+
+| Clause | 0.6.0 | Now |
+| --- | --- | --- |
+| Among pauses, slow links, crashes and power cuts, no order is logged into a book after its deadline | 2 seeds failed, with 10 and 12 late orders | None |
+| With jumps alone, no deadline expires | All 24 failed, each with 1 to 16 of 240 orders | None |
+
+`TickTest` has the design's attacks, and five planted bugs show that it notices a missing leap, term check, token or refusal. Every seed's audit now checks deadlines in true time, where it did so only while no clock had jumped.
+
+**Wrong guesses.** `GroupTick` first took any higher term's tick. By reading, one left in a scratchpad by a group that was then formatted again would have replaced the leader's own twice a second.
+And the extra messages shifted the simulator's random draws, which showed [an old needless handover](bug-distant-group-changes-leaders.md#a-late-word-about-the-former-leader).

@@ -7,6 +7,7 @@ import io.kestrel.simulator.exchange.SecondFollowerTest;
 import io.kestrel.simulator.exchange.SlicedEntryTest;
 import io.kestrel.simulator.exchange.SlowLinksTest;
 import io.kestrel.simulator.exchange.StalledCommitsTest;
+import io.kestrel.simulator.exchange.TickTest;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -304,14 +305,39 @@ enum PlantedBug {
             () -> new StalledCommitsTest().stallsThatKeepReturningDoNotKeepADeadGatewaysLease()),
     WAIT_IN_TRANSIT_OVERSTATED(
             "node/common/LeaderDesk",
-            "Math.max(0, longestWaitMs)",
-            "Math.max(0, longestWaitMs) + 15",
+            "+ Math.max(0, longestWaitMs)",
+            "+ Math.max(0, longestWaitMs) + 15",
             () -> new SlowTurnTest().tradeThroughAStallOf(SlowTurnTest.DEADLINE_MS - 10)),
     JUMP_OF_THE_CLOCKS_FOLLOWED(
             "replication/raft/GroupClock",
             "Math.abs(sourceAheadMs) > FOLLOWED_MS ? sourceAheadMs : 0",
             "0",
             () -> new WallClockTest().aJumpOfMostClocksAndTheirReturnMisdateNothing(5_000)),
+    TICK_OF_AN_EARLIER_LEADER_GONE_ON_FROM(
+            "replication/raft/GroupTick",
+            "term >= leadersTerm",
+            "true",
+            () -> new TickTest().aBoundOnAnEarlierLeadersTickIsNotGoneOnFrom()),
+    NO_LEAP_AFTER_A_REBOOT(
+            "node/oms/DeadlineClock",
+            "+ LEAP_MS",
+            "",
+            () -> new TickTest().aRebootOfEveryMemberExpiresWhatWasOnItsWayAndNothingLater()),
+    BATCH_AHEAD_OF_THE_TICK_TAKEN(
+            "node/oms/Batches",
+            "clock.isBehind(submit.timeMs())",
+            "false",
+            () -> new TickTest().ordersThatWaitedForSuspendedHostsOfOrderManagementAreLate()),
+    WAIT_IN_TRANSIT_NOT_COUNTED(
+            "node/common/LeaderDesk",
+            "+ Math.max(0, longestWaitMs)",
+            "",
+            () -> new TickTest().aStandingQueueBeforeMatchingExpiresEveryOrder()),
+    TOKEN_AHEAD_OF_THE_CLOCK_TAKEN(
+            "node/common/LeaderDesk",
+            "longestWaitMs < -RemoteClock.TOLERANCE_MS",
+            "false",
+            () -> new TickTest().matchingCountsWaitsAgainAfterItsHostsWereSuspended()),
     JOINER_COMMITS_ITS_OWN_ADDITION(
             "replication/log/Membership",
             "commitIndex >= joinedAt ||",

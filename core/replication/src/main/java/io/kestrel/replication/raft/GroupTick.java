@@ -78,9 +78,15 @@ public final class GroupTick {
         }
     }
 
-    /** Within a term only its leader is believed, since another member's clock may have stood still. */
-    void onAnswer(PeerMessage.Tick told, long askedMs) {
-        if (told.term() > term) {
+    /**
+     * Within a term only its leader is believed, since another member's clock may have stood still. A tick from beyond this member's term
+     * counts for nothing: it may have outlasted its group in a scratchpad, and must not replace a leader's own.
+     */
+    void onAnswer(PeerMessage.Tick told, long askedMs, long membersTerm) {
+        if (told.term() > membersTerm) {
+            return;
+        }
+        if (told.term() > term || term > membersTerm) {
             term = told.term();
             own = false;
             leaders.forget();

@@ -158,7 +158,7 @@ public final class PeerInbox {
             tick.onAsked(from, ask);
         } else if (message instanceof PeerMessage.Time time) {
             clock.onTime(from, time);
-            tick.onAnswer(time.tick(), time.askedMs());
+            tick.onAnswer(time.tick(), time.askedMs(), history.term());
         } else if (message instanceof PeerMessage.StillLeading still) {
             if (still.term() == history.term() && still.isReply() && roles.current() instanceof Follower follower) {
                 follower.onStillLeading();

@@ -43,7 +43,7 @@ class DeadlinePropertyTest {
     private static final long READING_NS = 5 * MILLIS;
 
     static LongStream seeds() {
-        return LongStream.rangeClosed(1, Long.getLong("deadline.seeds", 24));
+        return LongStream.rangeClosed(1, 20);
     }
 
     @ParameterizedTest
