@@ -130,7 +130,7 @@ public final class BusRepair {
                 && !stuck(stream).contains("run repair-bus");
         if (bus.tail().id() < own.trimmed().id() && !founding) {
             if (cluster.bus() instanceof KafkaBus kafka) {
-                moveOnKafka(kafka, sender, own);
+                moveOnKafka(kafka, own);
             } else {
                 maintenance.askLeader(
                         cluster.config().busOf(stream),
@@ -167,7 +167,7 @@ public final class BusRepair {
     }
 
     /** A topic's tail is its last record, so it moves only with a message. */
-    private void moveOnKafka(KafkaBus kafka, NodeClient sender, Positions.Output own) throws IOException {
+    private void moveOnKafka(KafkaBus kafka, Positions.Output own) throws IOException {
         String stream = own.stream();
         long trimmedId = own.trimmed().id();
         if (own.last().id() == trimmedId) {
