@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import java.util.Locale;
 import io.kestrel.platform.Identity;
 import java.util.List;
 
@@ -212,7 +213,12 @@ public sealed interface OmsReply {
     @Tag(28)
     record Waiting(long lastReport, List<Long> requests, boolean more, OmsCall.GetWaiting next) implements OmsReply {}
 
-    /** An open order. The fields mean what they do in a {@link Report}. */
+    /**
+     * An open order. The fields mean what they do in a {@link Report}.
+     *
+     * @param stopPrice zero if it has none, or was entered before the seventh rules
+     * @param cash what a market buy may still spend, in ticks times lots
+     */
     record Order(
             long request,
             int instrument,
@@ -221,9 +227,44 @@ public sealed interface OmsReply {
             long open,
             long filled,
             long improvement,
-            @Since(5) String clientOrderId) {
+            @Since(5) String clientOrderId,
+            @Since(7) StopState stop,
+            @Since(7) long stopPrice,
+            @Since(7) long cash) {
         public Order(long request, int instrument, boolean buy, long price, long open, long filled, long improvement) {
             this(request, instrument, buy, price, open, filled, improvement, "");
+        }
+
+        public Order(
+                long request, int instrument, boolean buy, long price, long open, long filled, long improvement, String clientOrderId) {
+            this(request, instrument, buy, price, open, filled, improvement, clientOrderId, StopState.NONE, 0, 0);
+        }
+
+        public boolean isMarket() {
+            return price == 0;
+        }
+
+        public boolean isStop() {
+            return stop == StopState.WAITING || stop == StopState.TRIGGERED;
+        }
+
+        /** Its name in lists: {@code limit}, {@code market}, {@code stop_limit} or {@code stop_market}, or else {@code unknown}. */
+        public String type() {
+            return stop == StopState.UNKNOWN ? "unknown" : (isStop() ? "stop_" : "") + (isMarket() ? "market" : "limit");
+        }
+    }
+
+    /** Whether an order has a stop, and so whether it is in its book. */
+    enum StopState {
+        /** Order management does not say before the seventh rules. */
+        UNKNOWN,
+        NONE,
+        /** It is not in the book. */
+        WAITING,
+        TRIGGERED;
+
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
         }
     }
 

@@ -320,6 +320,9 @@ public final class Report {
 
     private transient byte[] id = NO_ID;
 
+    /** Of an accepted order that has {@link #enteredLots}, from the seventh rules on. It follows the ID's bytes. */
+    public transient long enteredStopPrice;
+
     /** The trader's own ID of the order, or empty. */
     public String clientOrderId() {
         return idLength == 0 ? "" : new String(id, 0, idLength, StandardCharsets.ISO_8859_1);
@@ -337,7 +340,8 @@ public final class Report {
     /** For a report that has an {@link #enteredInstrument}. */
     public OmsReply.Order enteredOrder() {
         return new OmsReply.Order(
-                request, enteredInstrument, enteredBuy, enteredPrice, enteredLots, 0, 0, clientOrderId());
+                request, enteredInstrument, enteredBuy, enteredPrice, enteredLots, 0, 0, clientOrderId(),
+                OmsReply.StopState.UNKNOWN, enteredStopPrice, 0);
     }
 
     public TradeId tradeId() {
@@ -354,6 +358,10 @@ public final class Report {
         if (idLength != 0) {
             System.arraycopy(id, 0, out.room(idLength), out.length(), idLength);
             out.extendTo(out.length() + idLength);
+        }
+        if (enteredStopPrice != 0 && kind == Kind.ACCEPTED) {
+            // The length of an empty ID has been left out.
+            (idLength == 0 ? out.varint(0) : out).varint(enteredStopPrice);
         }
     }
 
@@ -378,6 +386,7 @@ public final class Report {
         if (idLength != 0) {
             in.buffer().getBytes(in.skip(idLength), roomForClientOrderId(idLength), 0, idLength);
         }
+        enteredStopPrice = kind == Kind.ACCEPTED && in.remaining() > 0 ? in.varint() : 0;
         return this;
     }
 
@@ -425,7 +434,7 @@ public final class Report {
         return kind.name().toLowerCase(Locale.ROOT) + " account=" + account
                 + (kind.isNumbered() ? " number=" + number + " request=" + request : "")
                 + switch (kind) {
-                    case ACCEPTED -> position;
+                    case ACCEPTED -> position + (enteredStopPrice == 0 ? "" : " stop_price=" + enteredStopPrice);
                     case REFUSED, LOGIN_REFUSED, SESSION_ENDED -> answer;
                     case BUSTED -> " order=" + order + terms + " price=" + price + " trade_id=" + tradeId();
                     case FILL -> terms + " price=" + price + (maker ? " maker" : " taker");

@@ -1,5 +1,6 @@
 package io.kestrel.fix;
 
+import quickfix.field.WorkingIndicator;
 import io.kestrel.gateway.session.MarketChange;
 import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.gateway.session.listing.Listings;
@@ -81,7 +82,9 @@ record Replies(
 
     /** The ticket of an order that the session did not enter. */
     Ticket foreign(OmsReply.Order state) {
-        return Ticket.foreign(account, restores.generationOf(state.request(), generation), state);
+        Ticket order = Ticket.foreign(account, restores.generationOf(state.request(), generation), state);
+        order.request.stopPrice = state.stopPrice();
+        return order;
     }
 
     /** An execution report that a numbered report has caused. Its ExecID is the same whichever gateway builds it. */
@@ -104,6 +107,11 @@ record Replies(
         Reply status = now(execution(foreign(state), ExecType.ORDER_STATUS, execIdStart, number));
         if (!state.clientOrderId().isEmpty()) {
             status.setString(ClOrdID.FIELD, state.clientOrderId());
+        }
+        if (state.isStop()) {
+            // Its stop price may be unknown.
+            status.setChar(OrdType.FIELD, state.isMarket() ? OrdType.STOP_STOP_LOSS : OrdType.STOP_LIMIT);
+            status.setChar(WorkingIndicator.FIELD, state.stop() == OmsReply.StopState.WAITING ? 'N' : 'Y');
         }
         return status;
     }

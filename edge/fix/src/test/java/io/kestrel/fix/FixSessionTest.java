@@ -510,6 +510,18 @@ class FixSessionTest {
         assertAre(firm.read("B8"), "35=B", "150=I 37=1-3 11=theirs 39=1 38=5 151=4");
     }
 
+    @Test
+    void andSaysWhetherItIsAStopThatWaits() throws Exception {
+        firm.logOn(RESET).conversation().onReportsLost();
+        var stops = List.of(
+                new OmsReply.Order(3, 1, true, 10, 4, 0, 0, "", OmsReply.StopState.WAITING, 9, 0),
+                new OmsReply.Order(4, 1, false, 0, 4, 0, 0, "", OmsReply.StopState.WAITING, 0, 0),
+                new OmsReply.Order(5, 1, true, 10, 4, 0, 0, "", OmsReply.StopState.TRIGGERED, 8, 0));
+        firm.conversation().onSnapshot(new TraderMessage.Snapshot(5, 7, 9, stops, List.of(), false, List.of()));
+
+        assertAre(firm.read("B888"), "35=B", "40=4 99=9 636=N", "40=3 636=N", "40=4 99=8 636=Y");
+    }
+
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void requestsThatOutlastLostReportsAreAnswered(boolean answerIsLost, boolean reconnects) throws Exception {

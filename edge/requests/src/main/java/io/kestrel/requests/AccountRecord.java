@@ -1,5 +1,6 @@
 package io.kestrel.requests;
 
+import java.util.Optional;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Recorded.Point;
@@ -41,8 +42,16 @@ public record AccountRecord(RequestRecord record, int account) {
         }
     }
 
-    /** Each order's last row of {@link Results}, oldest first. */
-    public record Page(List<long[]> rows, Cursor next, boolean more) {}
+    /** An order's last row of {@link Results}, and for a market buy its terms, unless the record lacks them. */
+    @SuppressWarnings("ArrayRecordComponent") // As every row is.
+    public record Closed(long[] row, Optional<MarketBuys.Terms> marketBuy) {}
+
+    /** Oldest first. */
+    public record Page(List<Closed> orders, Cursor next, boolean more) {
+        public List<long[]> rows() {
+            return orders.stream().map(Closed::row).toList();
+        }
+    }
 
     /** Visits the rows from one time through another. Without a first time, it starts where the record does. */
     public void read(PartTable table, OptionalLong fromMs, long toMs, Consumer<long[]> visitor) {
@@ -91,7 +100,8 @@ public record AccountRecord(RequestRecord record, int account) {
     }
 
     public Page closedOrders(Cursor from, int limit) {
-        List<long[]> closed = new ArrayList<>();
+        List<Closed> closed = new ArrayList<>();
+        var marketBuys = new MarketBuys(record, account);
         Cursor next = from;
         int scans = 0;
         Chain chain = record.whole(
@@ -109,7 +119,7 @@ public record AccountRecord(RequestRecord record, int account) {
                         if (closed.size() == limit) {
                             return new Page(closed, next, true);
                         }
-                        closed.add(row);
+                        closed.add(new Closed(row, MarketBuys.isOne(row) ? marketBuys.of(row, stretch) : Optional.empty()));
                     }
                     next = new Cursor(from.fromMs, stretch.start(), ++skip);
                 }

@@ -143,7 +143,7 @@ record JsonReplies(Listings listings, boolean folds) {
     private JsonMessage answer(JsonMessage json, Report report) {
         return report.enteredInstrument == 0
                 ? named(json, report.clientOrderId())
-                : order(json, report.enteredOrder(), Listed::tradedAs);
+                : order(json, report.enteredOrder());
     }
 
     /** None of a refused order is open. */
@@ -160,7 +160,7 @@ record JsonReplies(Listings listings, boolean folds) {
                 0,
                 0,
                 report.clientOrderId());
-        return order(json, order, Listed::tradedAs)
+        return order(json, order)
                 .put("quantity", listings.of(order.instrument()).quantityStep(), report.enteredLots);
     }
 
@@ -184,25 +184,40 @@ record JsonReplies(Listings listings, boolean folds) {
                         report.open,
                         report.filled,
                         report.improvement,
-                        report.clientOrderId()),
-                Listed::tradedAs);
+                        report.clientOrderId()));
     }
 
     /** Open orders go by the name that a cancel needs. */
     private JsonMessage orders(JsonMessage json, List<OmsReply.Order> orders) {
-        return json.put("orders", orders, order -> order(json.put("request", order.request()), order, Listed::symbol));
+        return json.put("orders", orders, order -> {
+            Listed listed = listings.of(order.instrument());
+            order(json.put("request", order.request()), order, listed.symbol(), !order.isMarket())
+                    .put("order_type", order.type());
+            if (order.isStop()) {
+                json.put("stop", order.stop());
+            }
+            if (order.cash() != 0) {
+                json.put("cash", listed.cashAmount(order.cash()));
+            }
+        });
     }
 
-    private JsonMessage order(JsonMessage json, OmsReply.Order order, Function<Listed, String> symbol) {
+    /** In a report, a market order has a price of zero. */
+    private JsonMessage order(JsonMessage json, OmsReply.Order order) {
+        return order(json, order, listings.of(order.instrument()).tradedAs(), true);
+    }
+
+    private JsonMessage order(JsonMessage json, OmsReply.Order order, String symbol, boolean hasPrice) {
         Listed listed = listings.of(order.instrument());
         var cost = Listed.cost(order.buy(), order.price(), order.filled(), order.improvement());
-        return named(json, order.clientOrderId())
-                .put("symbol", symbol.apply(listed))
-                .put("side", order.buy() ? "buy" : "sell")
-                .put("price", listed.priceStep(), order.price())
-                .put("open", listed.quantityStep(), order.open())
+        named(json, order.clientOrderId()).put("symbol", symbol).put("side", order.buy() ? "buy" : "sell");
+        if (hasPrice) {
+            json.put("price", listed.priceStep(), order.price());
+        }
+        json.put("open", listed.quantityStep(), order.open())
                 .put("filled", listed.quantityStep(), order.filled())
                 .put("average_price", listed.averagePrice(cost, order.filled()));
+        return order.stopPrice() == 0 ? json : json.put("stop_price", listed.priceStep(), order.stopPrice());
     }
 
     private static JsonMessage instruments(OmsReply.Instruments page) {

@@ -443,7 +443,9 @@ public final class OmsMachine implements Machine {
 
     @Override
     public DirectBuffer onQuery(DirectBuffer body) {
-        return OmsReply.CODEC.encode(queries.answer((OmsCall.Query) OmsCall.CODEC.decode(body)));
+        // Earlier rules wrote the fields of the sixth too.
+        int version = Math.max(6, state.venue.rulesVersion());
+        return OmsReply.CODEC.encode(queries.answer((OmsCall.Query) OmsCall.CODEC.decode(body)), version);
     }
 
     @Override

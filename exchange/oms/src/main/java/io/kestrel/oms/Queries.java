@@ -440,6 +440,7 @@ final class Queries {
                 OpenOrders.open(orderAddress),
                 orders.filled(orderAddress),
                 orders.improvement(orderAddress),
-                state.ids.copy(slot, orders.request(orderAddress), named).clientOrderId());
+                state.ids.copy(slot, orders.request(orderAddress), named).clientOrderId(),
+ orders.stopState(orderAddress), orders.stopPrice(order), OpenOrders.cash(orderAddress));
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.oms;
 
+import io.kestrel.protocol.Feature;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -185,6 +186,13 @@ public final class TestOms {
             }
             get = get.after(page);
         }
+    }
+
+    /** Before the seventh rules, a list does not say whether an order is a stop. */
+    OmsReply.Order asListed(OmsReply.Order order) {
+        var reply = new OmsReply.OpenOrders(0, 0, 0, List.of(order), false);
+        int version = Feature.LISTING_STOPS.isIn(venue().rulesVersion()) ? 7 : 6;
+        return ((OmsReply.OpenOrders) OmsReply.CODEC.decode(OmsReply.CODEC.encode(reply, version))).orders().get(0);
     }
 
     public List<OmsReply.Order> openOrders(int account, long afterRequest) {

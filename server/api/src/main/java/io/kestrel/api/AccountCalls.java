@@ -130,13 +130,7 @@ final class AccountCalls {
         for (OmsReply.Order order : page.orders()) {
             Instrument instrument =
                     requireNonNull(catalogue.listings().get(order.instrument())).instrument();
-            list.addObject()
-                    .put("order", Long.toString(order.request()))
-                    .put("symbol", instrument.symbol())
-                    .put("side", order.buy() ? "buy" : "sell")
-                    .put("price", Catalogue.price(instrument, order.price()))
-                    .put("open", Catalogue.quantity(instrument, order.open()))
-                    .put("filled", Catalogue.quantity(instrument, order.filled()));
+            OrderJson.putOpen(order, instrument, list.addObject());
             after = order.request();
         }
         return out.put("next", Long.toString(after)).put("more", page.more());
@@ -165,23 +159,11 @@ final class AccountCalls {
         Catalogue catalogue = catalogueWith(account, page.rows().stream().map(row -> (int) Results.INSTRUMENT.of(row)));
         ObjectNode out = account.answer();
         ArrayNode list = out.putArray("orders");
-        for (long[] row : page.rows()) {
+        for (AccountRecord.Closed closed : page.orders()) {
+            long[] row = closed.row();
             Instrument instrument = account.backend.instrumentIn(
                     Generations.of(Results.RESULT_ID.of(row)), (int) Results.INSTRUMENT.of(row), catalogue);
-            ObjectNode order = list.addObject()
-                    .put("order", Long.toString(Results.REQUEST.of(row)))
-                    .put("time", Results.TIME.of(row))
-                    .put("symbol", catalogue.tradedAs(instrument))
-                    .put("side", Results.SIDE.label(row))
-                    .put("price", Catalogue.price(instrument, Results.ORDER_PRICE.of(row)))
-                    .put("filled", Catalogue.quantity(instrument, Results.FILLED.of(row)))
-                    .put(
-                            "unfilled",
-                            Catalogue.quantity(instrument, Results.PRICE.isIn(row) ? 0 : Results.QUANTITY.of(row)))
-                    .put("status", Results.PRICE.isIn(row) ? "filled" : Results.KIND.label(row));
-            if (Results.REASON.isIn(row)) {
-                order.put("reason", Results.REASON.label(row));
-            }
+            OrderJson.putClosed(closed, instrument, catalogue.tradedAs(instrument), list.addObject());
         }
         return out.put("next", page.next().toString()).put("more", page.more());
     }

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -60,6 +61,53 @@ class ApiTest {
             assertThat(bust.findValuesAsText("maker")).containsExactly("false");
             test.ok("verify");
         }
+    }
+
+    @Test
+    void listsTellAStopFromAnOrderInTheBookAndHistoryCallsASpentBuyFilled() throws Exception {
+        try (var test = new TestCluster(dir.resolve("cluster"));
+                Cluster cluster = test.up("--replicas 1").open();
+                var buyer = OpenVenueTest.logOn(cluster, cluster.tradeKey(1), "");
+                var seller = OpenVenueTest.logOn(cluster, cluster.tradeKey(2), "")) {
+            var api = new TestApi(test, cluster);
+            test.ok("deposit --account 1 --asset 0 --amount 10000 --id cash");
+            test.ok("deposit --account 2 --asset 1 --amount 10 --id stock");
+            test.ok("bands --instrument 1 --bps 1000 --reference 100");
+            seller.send("{'type':'new','request':1,'symbol':'I1','side':'sell','price':'100','quantity':'6'}")
+                    .expect("{'type':'accepted'}");
+            String buy = "{'type':'new','symbol':'I1','side':'buy','request':";
+            for (String terms : List.of(
+                    "1,'market':true,'cash':'250'}",
+                    "2,'market':true,'cash':'250','quantity':'3'}",
+                    "3,'market':true,'cash':'900'}")) {
+                buyer.send(buy + terms).expect("{'type':'accepted'}");
+                buyer.expect("{'type':'fill'}");
+                buyer.expect("{'type':'cancelled'}");
+            }
+            buyer.send(buy + "4,'price':'99','quantity':'3','stop_price':'110'}").expect("{'type':'accepted'}");
+            buyer.send(buy + "5,'market':true,'cash':'500','quantity':'4','stop_price':'120'}")
+                    .expect("{'type':'accepted'}");
+
+            String overWebSocket =
+                    buyer.send("{'type':'get_orders'}").expect("{'type':'orders'}").toString();
+            for (String list : List.of(overWebSocket, api.get("orders", 1).get().body())) {
+                assertThat(fields(list, "order_type", "price", "stop_price", "stop", "cash"))
+                        .containsExactly("stop_limit,99,110,waiting,", "stop_market,,120,waiting,500");
+            }
+            assertThat(test.ok("orders --account 1"))
+                    .endsWith("1,4,1,buy,99,3,0,stop_limit,110,waiting,", "1,5,1,buy,,4,0,stop_market,120,waiting,500");
+            assertThat(fields(api.get("closed-orders", 1).get().body(), "status", "unfilled", "reason", "cash", "spent"))
+                    .containsExactly("filled,0,,250,200", "cancelled,1,cash_spent,250,200", "cancelled,0,price_band,900,200");
+        }
+    }
+
+    /** Of each order in a list, joined by commas. */
+    private static List<String> fields(String list, String... names) throws IOException {
+        List<String> orders = new ArrayList<>();
+        for (JsonNode order : JSON.readTree(list).get("orders")) {
+            orders.add(String.join(",", Stream.of(names).map(name -> order.path(name).asText()).toList()));
+        }
+        return orders;
     }
 
     @Test

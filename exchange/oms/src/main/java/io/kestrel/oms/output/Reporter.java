@@ -93,6 +93,7 @@ public final class Reporter {
         int slot = accounts.slot(getInt(accountAddress, Accounts.ID));
         int entered = orders.find(slot, request, getInt(accountAddress, Accounts.NEWEST_PAGE));
         setTerms(accepted, orders.view(entered));
+        accepted.enteredStopPrice = orders.stopPrice(entered);
         Report named =
                 entered == Pool.NONE ? ids.moveToAnswer(slot, request, accepted) : ids.copy(slot, request, accepted);
         sendDescribed(named, accountAddress, request, timeMs);
@@ -337,6 +338,7 @@ public final class Reporter {
         sendNumbered(report, accountAddress, request, timeMs);
         setTerms(report, 0, false, 0, 0);
         report.enteredUnlisted = false;
+        report.enteredStopPrice = 0;
         report.roomForClientOrderId(0);
     }
 

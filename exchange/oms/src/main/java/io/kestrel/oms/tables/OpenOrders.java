@@ -1,5 +1,7 @@
 package io.kestrel.oms.tables;
 
+import io.kestrel.protocol.OmsReply.StopState;
+import io.kestrel.state.Table;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 
@@ -55,6 +57,9 @@ public final class OpenOrders {
     /** In {@link #HOLDING}, since no flag is free: it is a stop that has not been triggered. */
     private static final int WAITS = 1 << 31;
 
+    /** Likewise: it has a row in {@link #stopPrices}. No capacity allows so many holdings. */
+    private static final int HAS_STOP_PRICE = 1 << 30;
+
     // Longs.
     private static final int PRICE = 2;
     private static final int OPEN = 3;
@@ -66,6 +71,10 @@ public final class OpenOrders {
 
     private final Pool pool;
     private final Pool totals;
+
+    /** By order, from a stop's entry until it closes. */
+    private final Table stopPrices;
+
     private final Accounts accounts;
     private final OrderPages pages;
     private final Prefetcher nextRecords = new Prefetcher(2 * Run.MESSAGES);
@@ -73,6 +82,7 @@ public final class OpenOrders {
     OpenOrders(Memory memory, Accounts accounts, OrderPages pages) {
         pool = new Pool(memory, WORDS, REMEMBERED_RECORDS);
         totals = new Pool(memory, 2);
+        stopPrices = new Table(memory.since(OmsState.LAYOUT_OF_RULES_7), 1);
         this.accounts = accounts;
         this.pages = pages;
     }
@@ -125,6 +135,9 @@ public final class OpenOrders {
             accounts.countOrders(accountAddress, -1);
             if (getInt(orderAddress, TOTALS) != Pool.NONE) {
                 totals.free(getInt(orderAddress, TOTALS));
+            }
+            if (hasStopPrice(orderAddress)) {
+                stopPrices.remove(stopPrices.find(order, 0));
             }
             pool.free(order);
         }
@@ -221,9 +234,9 @@ public final class OpenOrders {
         return has(orderAddress, PAYS_CASH) ? 0 : getLong(orderAddress, PRICE);
     }
 
-    /** Of an order that {@link #PAYS_CASH}. */
-    static long cash(long orderAddress) {
-        return getLong(orderAddress, PRICE);
+    /** Zero except for an order that {@link #PAYS_CASH}. */
+    public static long cash(long orderAddress) {
+        return has(orderAddress, PAYS_CASH) ? getLong(orderAddress, PRICE) : 0;
     }
 
     void setCash(int order, long cash) {
@@ -239,7 +252,7 @@ public final class OpenOrders {
     }
 
     public static int holding(long orderAddress) {
-        return getInt(orderAddress, HOLDING) & ~WAITS;
+        return getInt(orderAddress, HOLDING) & ~(WAITS | HAS_STOP_PRICE);
     }
 
     static boolean waits(long orderAddress) {
@@ -248,7 +261,30 @@ public final class OpenOrders {
 
     void setWaiting(int order, boolean waits) {
         long orderAddress = pool.edit(order);
-        pool.putInt(orderAddress, HOLDING, holding(orderAddress) | (waits ? WAITS : 0));
+        pool.putInt(orderAddress, HOLDING, (getInt(orderAddress, HOLDING) & ~WAITS) | (waits ? WAITS : 0));
+    }
+
+    void setStopPrice(int order, long stopPrice) {
+        stopPrices.set(stopPrices.insert(order, 0), 0, stopPrice);
+        long orderAddress = pool.edit(order);
+        pool.putInt(orderAddress, HOLDING, getInt(orderAddress, HOLDING) | HAS_STOP_PRICE);
+    }
+
+    private static boolean hasStopPrice(long orderAddress) {
+        return (getInt(orderAddress, HOLDING) & HAS_STOP_PRICE) != 0;
+    }
+
+    /** Zero if it has none, or was entered before the seventh rules. */
+    public long stopPrice(int order) {
+        return hasStopPrice(view(order)) ? stopPrices.get(stopPrices.find(order, 0), 0) : 0;
+    }
+
+    /** A stop's fills may be settled before the notice of its trigger. */
+    public StopState stopState(long orderAddress) {
+        if (!waits(orderAddress)) {
+            return hasStopPrice(orderAddress) ? StopState.TRIGGERED : StopState.NONE;
+        }
+        return filled(orderAddress) == 0 ? StopState.WAITING : StopState.TRIGGERED;
     }
 
     public int slot(long orderAddress) {

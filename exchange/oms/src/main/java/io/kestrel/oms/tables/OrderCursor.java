@@ -1,5 +1,6 @@
 package io.kestrel.oms.tables;
 
+import io.kestrel.protocol.Feature;
 import io.kestrel.oms.runs.Incoming;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
@@ -139,6 +140,9 @@ public final class OrderCursor {
                         | (paysCash ? OpenOrders.PAYS_CASH : 0));
         if (request.stopPrice != 0) {
             orders.setWaiting(added, true);
+            if (venue.has(Feature.LISTING_STOPS)) {
+                orders.setStopPrice(added, request.stopPrice);
+            }
         }
         if (paysCash) {
             orders.setCash(added, request.cash);

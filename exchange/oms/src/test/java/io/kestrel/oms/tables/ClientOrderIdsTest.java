@@ -208,8 +208,8 @@ class ClientOrderIdsTest {
         assertThat(maker.reports(Kind.MISSED))
                 .map(Report::enteredOrder)
                 .containsExactly(
-                        new OmsReply.Order(order + 1, 1, true, 61, 5, 0, 0, "second"),
-                        new OmsReply.Order(order + 2, 0, false, 0, 0, 0, 0, ""));
+                        new OmsReply.Order(order + 1, 1, true, 61, 5, 0, 0, "second", OmsReply.StopState.UNKNOWN, 0, 0),
+                        new OmsReply.Order(order + 2, 0, false, 0, 0, 0, 0, "", OmsReply.StopState.UNKNOWN, 0, 0));
     }
 
     @ParameterizedTest

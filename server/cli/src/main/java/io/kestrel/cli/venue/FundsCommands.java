@@ -142,7 +142,7 @@ public final class FundsCommands {
         public void run(Cluster cluster) throws IOException {
             OmsClient group = cluster.venue().holderOf(account);
             try (Output out = new Output()) {
-                out.row("account", "request", "instrument", "side", "price", "open", "filled");
+                out.row("account", "request", "instrument", "side", "price", "open", "filled", "type", "stop_price", "stop", "cash");
                 long afterRequest = 0;
                 for (boolean more = true; more; ) {
                     var page = group.query(new OmsCall.GetOpenOrders(account, afterRequest), OmsReply.OpenOrders.class);
@@ -152,14 +152,22 @@ public final class FundsCommands {
                                 order.request(),
                                 order.instrument(),
                                 order.buy() ? "buy" : "sell",
-                                order.price(),
+                                unlessZero(order.price()),
                                 order.open(),
-                                order.filled());
+                                order.filled(),
+                                order.type(),
+                                unlessZero(order.stopPrice()),
+                                order.isStop() ? order.stop().label() : "",
+                                unlessZero(order.cash()));
                         afterRequest = order.request();
                     }
                     more = page.more();
                 }
             }
+        }
+
+        private static Object unlessZero(long number) {
+            return number == 0 ? "" : number;
         }
     }
 }

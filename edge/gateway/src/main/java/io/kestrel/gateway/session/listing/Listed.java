@@ -67,6 +67,11 @@ public record Listed(
         return count(amount, tick().multiply(lot()));
     }
 
+    /** The reverse of {@link #cash}. */
+    public String cashAmount(long tickLots) {
+        return tick().multiply(lot()).multiply(BigDecimal.valueOf(tickLots)).toPlainString();
+    }
+
     public String price(long ticks) {
         return priceStep.times(ticks);
     }
