@@ -30,7 +30,8 @@ public final class BareBooks {
             new Ticker(memory, queues, ruleBook, new MemoryOutbox(), MemoryOutbox::new),
             new BookStates(memory),
             this::consume,
-            stop -> {});
+            stop -> {},
+(instrument, ceiling) -> {});
     private long sequence;
     private long results;
     private long checksum;

@@ -126,7 +126,7 @@ public final class MatchingMachine implements Machine {
         Outbox results = outboxes.named(Streams.results(group));
         addresser = new Addresser(memory, results);
         ticker = new Ticker(memory, queues, ruleBook, results, () -> outboxes.named(Streams.book(group)));
-        matcher = new Matcher(memory, batch, queues, ruleBook, ticker, states, addresser::write, this::onTriggered);
+        matcher = new Matcher(memory, batch, queues, ruleBook, ticker, states, addresser::write, this::onTriggered, this::onCeiling);
         pull = new Pull(sinceRules5, queues, addresser);
         shortOfRoom = memory.since(LAYOUT_OF_RULES_6).array(Addressees.MAX_GROUP + 1);
     }
@@ -316,7 +316,7 @@ public final class MatchingMachine implements Machine {
 
     /** Whether a state or a setting has changed without this order-management group being told, so that the leader must log a {@link MatchingCall.Meet}. */
     public boolean hasLeftOut(int other) {
-        return !knows(other) && (states.hasEverChanged() || !settings.isEmpty());
+        return !knows(other) && (states.hasEverChanged() || !settings.isEmpty() || !matcher.ceilings.isEmpty());
     }
 
     private void meet(int other) {
@@ -330,6 +330,9 @@ public final class MatchingMachine implements Machine {
             tellAllSettings(other);
             states.setByOthers(other).forEach(instrument -> tell(other, states.describe(instrument, 0)));
         }
+        if (!knows(other)) {
+            matcher.ceilings.repeatAll((instrument, price) -> tellCeiling(other, instrument, price));
+        }
     }
 
     private void onTriggered(Item stop) {
@@ -342,6 +345,14 @@ public final class MatchingMachine implements Machine {
                         Books.isBuy(stop.side),
                         stop.isMarket() ? 0 : stop.price,
                         stop.quantity));
+    }
+
+    private void onCeiling(int instrument, long price) {
+        knownGroups().forEach(other -> tellCeiling(other, instrument, price));
+    }
+
+    private void tellCeiling(int receiver, int instrument, long price) {
+        tell(receiver, states.describe(instrument, 0).withCeiling(price));
     }
 
     private void tell(int receiver, Notice notice) {

@@ -1,5 +1,9 @@
 package io.kestrel.oms;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.kestrel.protocol.Band;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -133,6 +137,82 @@ class MarketsTest {
     }
 
     @Test
+    void aMarketBuyFreezesOnlyABoundOnItsCostSoThatTheNextOrderIsFunded() {
+        set(new OmsChange.SetBand(1, 1_000, 100));
+        one.sell(1, 110, 5);
+        meetTheSecondGroup();
+
+        two.send(marketBuy(0, 2));
+        two.buy(1, 90, 1);
+
+        assertThat(two.refusals()).isEmpty();
+        assertThat(two.balance(0).frozen()).isEqualTo(2 * 152 + 90);
+        exchange.drain();
+        assertThat(story(two)).containsExactly("2 at 110");
+        assertThat(two.balance(0).frozen()).isEqualTo(90);
+        assertSound();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 1_000, 5_000})
+    void thatBoundFollowsAnotherGroupsTradesAndCoversOneThatIsJustAhead(int bps) {
+        TradingDesk three = desk(3);
+        long price = 1_000;
+        set(new OmsChange.SetBand(1, bps, price));
+        meetTheSecondGroup();
+        for (int round = 0; round < 4_000 / bps + 2; round++) {
+            long ahead = Band.edge(price, bps, true);
+            price = Band.edge(ahead, bps, true);
+            one.sell(1, ahead, 1);
+            one.sell(1, price, 1);
+            exchange.drain();
+
+            three.buy(1, ahead, 1);
+            two.deposit(0, price).send(marketBuy(0, 1));
+            assertThat(two.balance(0).frozen()).isBetween(price, price * 5 / 4 + 1);
+            exchange.drain();
+
+            assertThat(story(two)).containsExactly("1 at " + price);
+            three.deposit(0, ahead);
+        }
+        assertSound();
+    }
+
+    @Test
+    void itFollowsANewReferenceToo() {
+        set(new OmsChange.SetBand(1, 1_000, 100));
+        one.sell(1, 1_000, 1);
+        exchange.drain();
+        meetTheSecondGroup();
+        set(new OmsChange.SetBand(1, 1_000, 1_000));
+
+        two.send(marketBuy(0, 1));
+
+        assertThat(two.balance(0).frozen()).isEqualTo(1_513);
+        exchange.drain();
+        assertThat(story(two)).containsExactly("1 at 1000");
+    }
+
+    @Test
+    void aBandFromBeforeTheUpgradeGivesABoundFromItsNextTrade() {
+        Exchange old = Exchange.underRules(6, 1, 1, 2);
+        TradingDesk buyer = old.fundedDesk(2, FUNDS, 0);
+        old.groupOf(1).apply(new OmsChange.SetBand(1, 1_000, 100));
+        old.fundedDesk(1, FUNDS, 0).sell(1, 100, 9);
+        List<Long> frozen = new ArrayList<>();
+        for (int round = 0; round < 3; round++) {
+            old.drain();
+            if (round == 1) {
+                old.startRules(7);
+            }
+            buyer.send(marketBuy(0, 1));
+            frozen.add(buyer.balance(0).frozen());
+        }
+
+        assertThat(frozen).containsExactly(FUNDS, FUNDS - 100, 152L);
+    }
+
+    @Test
     void aBuyByCashAloneIsReducedToTheGreatestQuantity() {
         set(new OmsChange.SetBand(1, 1_000, 100));
         one.sell(1, 100, 20);
@@ -187,9 +267,13 @@ class MarketsTest {
         assertThat(two.balance(0).frozen()).isZero();
     }
 
-    /** Matching's leader then tells a group that has sent it nothing. */
     private void limitToThreeLots() {
         set(new OmsChange.SetSizes(1, new Sizes(0, 3, 0, 0)));
+        meetTheSecondGroup();
+    }
+
+    /** Matching's leader does so for a group that has sent it nothing, once there is something to tell. */
+    private void meetTheSecondGroup() {
         exchange.matcher(1).onCommand(MatchingCall.CODEC.encode(new MatchingCall.Meet(2)), oms(2).timeMs);
         exchange.drain();
     }

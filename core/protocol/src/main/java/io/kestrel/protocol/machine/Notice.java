@@ -19,6 +19,7 @@ public sealed interface Notice {
      * @param answers the place of the receiver's {@link Directive} that this answers, or zero
      * @param settings at most one, of the same instrument
      * @param calls at most one. It rides here because an older group can read no new kind of notice
+     * @param ceiling at most one: a price that no market buy of the instrument is expected to pay, or zero if there is none
      */
     @Tag(1)
     record State(
@@ -27,14 +28,19 @@ public sealed interface Notice {
             long version,
             long answers,
             @Since(6) List<Settings> settings,
-            @Since(6) List<RollCall> calls)
+            @Since(6) List<RollCall> calls,
+            @Since(7) List<Long> ceiling)
             implements Notice {
         public State with(Settings kept) {
-            return new State(instrument, state, version, answers, List.of(kept), calls);
+            return new State(instrument, state, version, answers, List.of(kept), calls, ceiling);
         }
 
         public State with(RollCall call) {
-            return new State(instrument, state, version, answers, settings, List.of(call));
+            return new State(instrument, state, version, answers, settings, List.of(call), ceiling);
+        }
+
+        public State withCeiling(long price) {
+            return new State(instrument, state, version, answers, settings, calls, List.of(price));
         }
     }
 

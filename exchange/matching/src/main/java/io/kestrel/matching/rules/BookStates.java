@@ -86,6 +86,7 @@ public final class BookStates {
                 rows.get(rows.find(instrument, 0), VERSION),
                 answers,
                 List.of(),
+                List.of(),
                 List.of());
     }
 

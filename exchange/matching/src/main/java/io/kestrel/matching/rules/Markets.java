@@ -1,5 +1,6 @@
 package io.kestrel.matching.rules;
 
+import java.util.function.IntConsumer;
 import io.kestrel.protocol.Band;
 import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Steps;
@@ -33,7 +34,11 @@ final class Markets {
     /** One once any band or phase has been set. */
     private final LongArray anySet;
 
-    Markets(Memory memory) {
+    /** Hears of each trade in a book that has a band. */
+    private final IntConsumer bandMoved;
+
+    Markets(Memory memory, IntConsumer bandMoved) {
+        this.bandMoved = bandMoved;
         byBook = memory.array(0);
         anySet = memory.array(1);
     }
@@ -77,6 +82,9 @@ final class Markets {
     void onTraded(int book, long price) {
         set(book, LAST_PRICE, price);
         set(book, REFERENCE, price);
+        if (bandBps(book) != 0) {
+            bandMoved.accept(book);
+        }
     }
 
     void setBand(int book, Directive.SetBand band) {

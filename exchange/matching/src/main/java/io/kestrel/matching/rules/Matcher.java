@@ -1,5 +1,6 @@
 package io.kestrel.matching.rules;
 
+import io.kestrel.protocol.Feature;
 import io.kestrel.matching.MatchingMachine;
 import io.kestrel.matching.book.Batch;
 import io.kestrel.matching.book.Books;
@@ -26,6 +27,7 @@ import java.util.function.Consumer;
 public final class Matcher {
     public final Arrivals arrivals;
     public final VenueActions upkeep;
+    public final PriceCeilings ceilings;
 
     private final Batch batch;
     private final Effort effort;
@@ -53,7 +55,8 @@ public final class Matcher {
             Ticker ticker,
             BookStates states,
             Consumer<Result> results,
-            Consumer<Item> triggered) {
+            Consumer<Item> triggered,
+ PriceCeilings.Listener ceilingListener) {
         this.batch = batch;
         this.ruleBook = ruleBook;
         this.queues = queues;
@@ -63,9 +66,16 @@ public final class Matcher {
         owners = executions.owners;
         lookAhead = new LookAhead(batch, queues, executions.index, owners);
         readAhead = new ReadAhead(queues, owners);
-        markets = new Markets(memory.since(MatchingMachine.LAYOUT_OF_RULES_5));
+        markets = new Markets(memory.since(MatchingMachine.LAYOUT_OF_RULES_5), this::onBandMoved);
+        ceilings = new PriceCeilings(memory.since(MatchingMachine.LAYOUT_OF_RULES_7), ceilingListener);
         arrivals = new Arrivals(memory, queues, executions, readAhead, ruleBook, states, markets, triggered);
-        upkeep = new VenueActions(queues, executions, arrivals, states, markets, ruleBook);
+        upkeep = new VenueActions(queues, executions, arrivals, states, markets, ceilings, ruleBook);
+    }
+
+    private void onBandMoved(int book) {
+        if (ruleBook.has(Feature.BOUNDING_MARKET_BUYS)) {
+            ceilings.onTraded(queues.books.instrument(book), markets.reference(book), markets.bandBps(book), executions.timeMs());
+        }
     }
 
     /** The time of the log entry that the next batches come from. */

@@ -1,5 +1,6 @@
 package io.kestrel.matching.rules;
 
+import io.kestrel.protocol.Feature;
 import io.kestrel.matching.book.Books;
 import io.kestrel.matching.book.Effort;
 import io.kestrel.matching.book.Item;
@@ -32,6 +33,7 @@ public final class VenueActions {
     private final Arrivals arrivals;
     private final BookStates states;
     private final Markets markets;
+    private final PriceCeilings ceilings;
     private final RulesVersion ruleBook;
 
     /** Each returns false for a pause, and is then run again. */
@@ -46,6 +48,7 @@ public final class VenueActions {
             Arrivals arrivals,
             BookStates states,
             Markets markets,
+            PriceCeilings ceilings,
             RulesVersion ruleBook) {
         this.ruleBook = ruleBook;
         this.queues = queues;
@@ -53,6 +56,7 @@ public final class VenueActions {
         this.arrivals = arrivals;
         this.states = states;
         this.markets = markets;
+        this.ceilings = ceilings;
         effort = queues.effort;
         books = queues.books;
         orders = queues.orders;
@@ -80,6 +84,9 @@ public final class VenueActions {
         if (ruleBook.hasRules6()) {
             band.former().forEach(former -> markets.inheritReference(book, books.find(former.instrument()), former));
             markets.seedLastPrice(book, band.lastPrice());
+        }
+        if (ruleBook.has(Feature.BOUNDING_MARKET_BUYS)) {
+            ceilings.tell(band.instrument(), markets.reference(book), markets.bandBps(book), executions.timeMs());
         }
         settle(band.instrument(), sequence);
     }

@@ -1,5 +1,6 @@
 package io.kestrel.oms.funds;
 
+import io.kestrel.protocol.Feature;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
@@ -181,6 +182,9 @@ public final class Receipts {
         if (notice instanceof Notice.State told) {
             if (state.venue.hasRules6()) {
                 told.settings().forEach(latest -> settings.accept(latest, entryTimeMs));
+            }
+            if (state.venue.has(Feature.BOUNDING_MARKET_BUYS)) {
+                told.ceiling().forEach(price -> state.markets.setCeiling(told.instrument(), price));
             }
             matching.states.onNotice(matchingGroup, told);
             for (RollCall call : told.calls()) {

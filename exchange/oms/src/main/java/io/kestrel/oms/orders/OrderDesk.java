@@ -85,7 +85,7 @@ final class OrderDesk {
         return Outcome.ACCEPTED;
     }
 
-    /** A buy that names no cash may spend all that is available. Negative if it cannot be funded. */
+    /** A buy that names no cash may spend what its lots can cost, as far as that is available. Negative if it cannot be funded. */
     private long costAtMarket(Incoming request) {
         int instrument = request.instrument;
         request.cash = request.price;
@@ -93,7 +93,7 @@ final class OrderDesk {
             return venue.amountPaid(instrument, false, 0, request.quantity);
         }
         if (request.cash == 0) {
-            request.cash = Math.min(account.available(request.frozenAsset), markets.mostValue(instrument))
+            request.cash = Math.min(account.available(request.frozenAsset), markets.mostCost(instrument, request.quantity))
                     / venue.quoteUnits(instrument);
         }
         return request.cash == 0 ? -1 : venue.amountPaid(instrument, true, request.cash, 1);

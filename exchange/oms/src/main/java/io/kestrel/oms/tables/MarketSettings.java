@@ -1,5 +1,6 @@
 package io.kestrel.oms.tables;
 
+
 import static io.kestrel.oms.tables.RefusedException.refuseIf;
 
 import io.kestrel.oms.runs.Incoming;
@@ -42,10 +43,14 @@ public final class MarketSettings {
     /** One once any sizes have been set. */
     private final LongArray anySizes;
 
+    /** By instrument, matching's latest word on the highest price that a market buy may meet. Zero if there is none. */
+    private final Table ceilings;
+
     MarketSettings(Memory memory, VenueTable venue) {
         this.venue = venue;
         rows = new Table(memory, 8);
         anySizes = memory.array(1);
+        ceilings = new Table(memory.since(OmsState.LAYOUT_OF_RULES_7), 1);
     }
 
     public MarketRules of(int instrument) {
@@ -176,9 +181,20 @@ public final class MarketSettings {
     }
 
     /** The most units of the quote that one order may be worth. */
-    public long mostValue(int instrument) {
+    private long mostValue(int instrument) {
         long most = rows.get(rows.find(instrument, 0), MAX_VALUE);
         return most == 0 ? Long.MAX_VALUE : most;
+    }
+
+    public void setCeiling(int instrument, long price) {
+        ceilings.set(ceilings.findOrInsert(instrument, 0), 0, price);
+    }
+
+    /** The most units of the quote that a market buy of so many lots may need, and may be worth. */
+    public long mostCost(int instrument, long lots) {
+        long ceiling = ceilings.get(ceilings.find(instrument, 0), 0);
+        long cost = ceiling == 0 ? -1 : venue.amountPaid(instrument, true, ceiling, lots);
+        return Math.min(cost < 0 ? Long.MAX_VALUE : cost, mostValue(instrument));
     }
 
     private Outcome judge(long size, int row, int least, int most) {
