@@ -1,8 +1,8 @@
 package io.kestrel.protocol;
 
-import java.util.Locale;
 import io.kestrel.platform.Identity;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * The replies to {@link OmsCall}s. A page says whether there is {@code more}. One of instruments or balances brings the
@@ -236,7 +236,14 @@ public sealed interface OmsReply {
         }
 
         public Order(
-                long request, int instrument, boolean buy, long price, long open, long filled, long improvement, String clientOrderId) {
+                long request,
+                int instrument,
+                boolean buy,
+                long price,
+                long open,
+                long filled,
+                long improvement,
+                String clientOrderId) {
             this(request, instrument, buy, price, open, filled, improvement, clientOrderId, StopState.NONE, 0, 0);
         }
 
@@ -250,7 +257,9 @@ public sealed interface OmsReply {
 
         /** Its name in lists: {@code limit}, {@code market}, {@code stop_limit} or {@code stop_market}, or else {@code unknown}. */
         public String type() {
-            return stop == StopState.UNKNOWN ? "unknown" : (isStop() ? "stop_" : "") + (isMarket() ? "market" : "limit");
+            return stop == StopState.UNKNOWN
+                    ? "unknown"
+                    : (isStop() ? "stop_" : "") + (isMarket() ? "market" : "limit");
         }
     }
 

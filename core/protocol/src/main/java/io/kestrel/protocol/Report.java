@@ -340,8 +340,17 @@ public final class Report {
     /** For a report that has an {@link #enteredInstrument}. */
     public OmsReply.Order enteredOrder() {
         return new OmsReply.Order(
-                request, enteredInstrument, enteredBuy, enteredPrice, enteredLots, 0, 0, clientOrderId(),
-                OmsReply.StopState.UNKNOWN, enteredStopPrice, 0);
+                request,
+                enteredInstrument,
+                enteredBuy,
+                enteredPrice,
+                enteredLots,
+                0,
+                0,
+                clientOrderId(),
+                OmsReply.StopState.UNKNOWN,
+                enteredStopPrice,
+                0);
     }
 
     public TradeId tradeId() {

@@ -1,6 +1,5 @@
 package io.kestrel.fix;
 
-import quickfix.field.WorkingIndicator;
 import io.kestrel.gateway.session.MarketChange;
 import io.kestrel.gateway.session.listing.Listed;
 import io.kestrel.gateway.session.listing.Listings;
@@ -56,6 +55,7 @@ import quickfix.field.TradSesStatus;
 import quickfix.field.TradingSessionID;
 import quickfix.field.TransactTime;
 import quickfix.field.UnsolicitedIndicator;
+import quickfix.field.WorkingIndicator;
 
 /** Builds the application messages that a trader is sent. {@code idStart} is the account and a dash. */
 record Replies(

@@ -1,6 +1,5 @@
 package io.kestrel.requests;
 
-import java.util.Optional;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Recorded.Point;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -119,7 +119,8 @@ public record AccountRecord(RequestRecord record, int account) {
                         if (closed.size() == limit) {
                             return new Page(closed, next, true);
                         }
-                        closed.add(new Closed(row, MarketBuys.isOne(row) ? marketBuys.of(row, stretch) : Optional.empty()));
+                        closed.add(new Closed(
+                                row, MarketBuys.isOne(row) ? marketBuys.of(row, stretch) : Optional.empty()));
                     }
                     next = new Cursor(from.fromMs, stretch.start(), ++skip);
                 }

@@ -74,7 +74,8 @@ public final class MarketBuys {
             all = record.chain(Point.START, 0).stretches;
         }
         return all.stream()
-                .filter(other -> !stretch.start().isBefore(other.end()) && other.start().isBefore(stretch.start()))
+                .filter(other ->
+                        !stretch.start().isBefore(other.end()) && other.start().isBefore(stretch.start()))
                 .reduce((earlier, later) -> later)
                 .filter(last -> last.life() != stretch.life() || last.end().equals(stretch.start()))
                 .orElse(null);

@@ -12,7 +12,6 @@ import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.TraderMessage;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
@@ -141,9 +140,7 @@ record JsonReplies(Listings listings, boolean folds) {
     }
 
     private JsonMessage answer(JsonMessage json, Report report) {
-        return report.enteredInstrument == 0
-                ? named(json, report.clientOrderId())
-                : order(json, report.enteredOrder());
+        return report.enteredInstrument == 0 ? named(json, report.clientOrderId()) : order(json, report.enteredOrder());
     }
 
     /** None of a refused order is open. */

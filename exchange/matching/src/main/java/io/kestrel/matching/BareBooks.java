@@ -31,7 +31,7 @@ public final class BareBooks {
             new BookStates(memory),
             this::consume,
             stop -> {},
-(instrument, ceiling) -> {});
+            (instrument, ceiling) -> {});
     private long sequence;
     private long results;
     private long checksum;

@@ -126,7 +126,8 @@ public final class MatchingMachine implements Machine {
         Outbox results = outboxes.named(Streams.results(group));
         addresser = new Addresser(memory, results);
         ticker = new Ticker(memory, queues, ruleBook, results, () -> outboxes.named(Streams.book(group)));
-        matcher = new Matcher(memory, batch, queues, ruleBook, ticker, states, addresser::write, this::onTriggered, this::onCeiling);
+        matcher = new Matcher(
+                memory, batch, queues, ruleBook, ticker, states, addresser::write, this::onTriggered, this::onCeiling);
         pull = new Pull(sinceRules5, queues, addresser);
         shortOfRoom = memory.since(LAYOUT_OF_RULES_6).array(Addressees.MAX_GROUP + 1);
     }

@@ -441,6 +441,8 @@ final class Queries {
                 orders.filled(orderAddress),
                 orders.improvement(orderAddress),
                 state.ids.copy(slot, orders.request(orderAddress), named).clientOrderId(),
- orders.stopState(orderAddress), orders.stopPrice(order), OpenOrders.cash(orderAddress));
+                orders.stopState(orderAddress),
+                orders.stopPrice(order),
+                OpenOrders.cash(orderAddress));
     }
 }

@@ -25,7 +25,8 @@ class ListedStopsTest {
         atMarket.tif = TimeInForce.IOC;
         desk.send(atMarket);
         exchange.drain();
-        assertThat(listed()).containsExactly("limit none 0 0", "stop_limit waiting 104 0", "stop_market waiting 120 500");
+        assertThat(listed())
+                .containsExactly("limit none 0 0", "stop_limit waiting 104 0", "stop_market waiting 120 500");
 
         desk(2).sell(1, 105, 1);
         desk.buy(1, 105, 1);

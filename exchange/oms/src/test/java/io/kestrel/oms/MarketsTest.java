@@ -1,13 +1,10 @@
 package io.kestrel.oms;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.kestrel.protocol.Band;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.kestrel.protocol.Addendum;
+import io.kestrel.protocol.Band;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.FeeRates;
@@ -24,11 +21,14 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.MatchingCall;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sizes, bands, auctions and orders with further terms, from admission to settlement. Odd accounts are in the first group. */
 class MarketsTest {

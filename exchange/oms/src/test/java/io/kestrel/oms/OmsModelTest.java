@@ -350,7 +350,8 @@ class OmsModelTest {
                 long after =
                         random.nextBoolean() ? 0 : random.nextLong(model(oms).lastRequest(account) + 2);
                 assertThat(oms.openOrders(account, after))
-                        .isEqualTo(model(oms).openOrders(account).stream().map(oms::asListed)
+                        .isEqualTo(model(oms).openOrders(account).stream()
+                                .map(oms::asListed)
                                 .filter(order -> order.request() > after)
                                 .toList());
             }

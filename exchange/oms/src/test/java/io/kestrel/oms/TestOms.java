@@ -1,6 +1,5 @@
 package io.kestrel.oms;
 
-import io.kestrel.protocol.Feature;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -192,7 +192,9 @@ public final class TestOms {
     OmsReply.Order asListed(OmsReply.Order order) {
         var reply = new OmsReply.OpenOrders(0, 0, 0, List.of(order), false);
         int version = Feature.LISTING_STOPS.isIn(venue().rulesVersion()) ? 7 : 6;
-        return ((OmsReply.OpenOrders) OmsReply.CODEC.decode(OmsReply.CODEC.encode(reply, version))).orders().get(0);
+        return ((OmsReply.OpenOrders) OmsReply.CODEC.decode(OmsReply.CODEC.encode(reply, version)))
+                .orders()
+                .get(0);
     }
 
     public List<OmsReply.Order> openOrders(int account, long afterRequest) {

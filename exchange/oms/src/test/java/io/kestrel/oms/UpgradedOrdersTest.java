@@ -138,7 +138,8 @@ class UpgradedOrdersTest {
 
     private void assertEndsWith(long price, long open) {
         exchange.drain();
-        assertThat(oms.openOrders(1, 0)).containsExactly(oms.asListed(new OmsReply.Order(order, 1, true, price, open, 0, 0)));
+        assertThat(oms.openOrders(1, 0))
+                .containsExactly(oms.asListed(new OmsReply.Order(order, 1, true, price, open, 0, 0)));
         assertThat(maker.balance(0).frozen()).isEqualTo(price * open);
         assertThat(oms.venue().strayResults()).isZero();
     }

@@ -38,7 +38,8 @@ final class OrderJson {
         long[] row = closed.row();
         boolean endsWithAFill = Results.PRICE.isIn(row);
         // The lots that such an order has left only stand for its cash.
-        boolean byCashAlone = closed.marketBuy().filter(MarketBuys.Terms::byCashAlone).isPresent();
+        boolean byCashAlone =
+                closed.marketBuy().filter(MarketBuys.Terms::byCashAlone).isPresent();
         boolean isFilled = endsWithAFill
                 || (byCashAlone
                         && Results.FILLED.isIn(row)

@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,20 +84,24 @@ class ApiTest {
                 buyer.expect("{'type':'fill'}");
                 buyer.expect("{'type':'cancelled'}");
             }
-            buyer.send(buy + "4,'price':'99','quantity':'3','stop_price':'110'}").expect("{'type':'accepted'}");
+            buyer.send(buy + "4,'price':'99','quantity':'3','stop_price':'110'}")
+                    .expect("{'type':'accepted'}");
             buyer.send(buy + "5,'market':true,'cash':'500','quantity':'4','stop_price':'120'}")
                     .expect("{'type':'accepted'}");
 
-            String overWebSocket =
-                    buyer.send("{'type':'get_orders'}").expect("{'type':'orders'}").toString();
+            String overWebSocket = buyer.send("{'type':'get_orders'}")
+                    .expect("{'type':'orders'}")
+                    .toString();
             for (String list : List.of(overWebSocket, api.get("orders", 1).get().body())) {
                 assertThat(fields(list, "order_type", "price", "stop_price", "stop", "cash"))
                         .containsExactly("stop_limit,99,110,waiting,", "stop_market,,120,waiting,500");
             }
             assertThat(test.ok("orders --account 1"))
                     .endsWith("1,4,1,buy,99,3,0,stop_limit,110,waiting,", "1,5,1,buy,,4,0,stop_market,120,waiting,500");
-            assertThat(fields(api.get("closed-orders", 1).get().body(), "status", "unfilled", "reason", "cash", "spent"))
-                    .containsExactly("filled,0,,250,200", "cancelled,1,cash_spent,250,200", "cancelled,0,price_band,900,200");
+            assertThat(fields(
+                            api.get("closed-orders", 1).get().body(), "status", "unfilled", "reason", "cash", "spent"))
+                    .containsExactly(
+                            "filled,0,,250,200", "cancelled,1,cash_spent,250,200", "cancelled,0,price_band,900,200");
         }
     }
 
@@ -105,7 +109,8 @@ class ApiTest {
     private static List<String> fields(String list, String... names) throws IOException {
         List<String> orders = new ArrayList<>();
         for (JsonNode order : JSON.readTree(list).get("orders")) {
-            orders.add(String.join(",", Stream.of(names).map(name -> order.path(name).asText()).toList()));
+            orders.add(String.join(
+                    ",", Stream.of(names).map(name -> order.path(name).asText()).toList()));
         }
         return orders;
     }

@@ -116,7 +116,9 @@ class VenueCommandsTest {
             assertThat(trader.buy(9, 5, 2)).isEqualTo(Outcome.ACCEPTED);
         }
         assertThat(local.ok("orders --account 21"))
-                .containsExactly("account,request,instrument,side,price,open,filled,type,stop_price,stop,cash", "21,1,9,buy,5,2,0,limit,,,");
+                .containsExactly(
+                        "account,request,instrument,side,price,open,filled,type,stop_price,stop,cash",
+                        "21,1,9,buy,5,2,0,limit,,,");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.kestrel.matching.rules;
 
-import java.util.function.IntConsumer;
 import io.kestrel.protocol.Band;
 import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Steps;
@@ -9,6 +8,7 @@ import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 import java.math.RoundingMode;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** What each book has besides its orders: its last price, its band, its phase and its book of waiting stops. Only under the fifth rules. */

@@ -1,6 +1,5 @@
 package io.kestrel.matching.rules;
 
-import io.kestrel.protocol.Feature;
 import io.kestrel.matching.MatchingMachine;
 import io.kestrel.matching.book.Batch;
 import io.kestrel.matching.book.Books;
@@ -14,6 +13,7 @@ import io.kestrel.matching.book.ReadAhead;
 import io.kestrel.matching.book.RulesVersion;
 import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.CancelReason;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.state.Memory;
@@ -56,7 +56,7 @@ public final class Matcher {
             BookStates states,
             Consumer<Result> results,
             Consumer<Item> triggered,
- PriceCeilings.Listener ceilingListener) {
+            PriceCeilings.Listener ceilingListener) {
         this.batch = batch;
         this.ruleBook = ruleBook;
         this.queues = queues;
@@ -74,7 +74,8 @@ public final class Matcher {
 
     private void onBandMoved(int book) {
         if (ruleBook.has(Feature.BOUNDING_MARKET_BUYS)) {
-            ceilings.onTraded(queues.books.instrument(book), markets.reference(book), markets.bandBps(book), executions.timeMs());
+            ceilings.onTraded(
+                    queues.books.instrument(book), markets.reference(book), markets.bandBps(book), executions.timeMs());
         }
     }
 

@@ -1,6 +1,5 @@
 package io.kestrel.matching.rules;
 
-import io.kestrel.protocol.Feature;
 import io.kestrel.matching.book.Books;
 import io.kestrel.matching.book.Effort;
 import io.kestrel.matching.book.Item;
@@ -9,6 +8,7 @@ import io.kestrel.matching.book.Queues;
 import io.kestrel.matching.book.RulesVersion;
 import io.kestrel.protocol.Band;
 import io.kestrel.protocol.CancelReason;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Uncrossing;
 import io.kestrel.protocol.machine.Directive;
 import io.kestrel.state.Pool;

@@ -1,6 +1,5 @@
 package io.kestrel.oms.funds;
 
-import io.kestrel.protocol.Feature;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
@@ -11,6 +10,7 @@ import io.kestrel.oms.tables.SentRequests;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Checksum;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.OmsReply;

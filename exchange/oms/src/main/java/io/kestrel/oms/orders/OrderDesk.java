@@ -93,8 +93,9 @@ final class OrderDesk {
             return venue.amountPaid(instrument, false, 0, request.quantity);
         }
         if (request.cash == 0) {
-            request.cash = Math.min(account.available(request.frozenAsset), markets.mostCost(instrument, request.quantity))
-                    / venue.quoteUnits(instrument);
+            request.cash =
+                    Math.min(account.available(request.frozenAsset), markets.mostCost(instrument, request.quantity))
+                            / venue.quoteUnits(instrument);
         }
         return request.cash == 0 ? -1 : venue.amountPaid(instrument, true, request.cash, 1);
     }

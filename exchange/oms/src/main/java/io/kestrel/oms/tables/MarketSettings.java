@@ -1,6 +1,5 @@
 package io.kestrel.oms.tables;
 
-
 import static io.kestrel.oms.tables.RefusedException.refuseIf;
 
 import io.kestrel.oms.runs.Incoming;

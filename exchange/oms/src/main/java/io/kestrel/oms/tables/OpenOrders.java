@@ -1,18 +1,18 @@
 package io.kestrel.oms.tables;
 
-import io.kestrel.protocol.OmsReply.StopState;
-import io.kestrel.state.Table;
 import static io.kestrel.state.Fields.getInt;
 import static io.kestrel.state.Fields.getLong;
 
 import io.kestrel.oms.prefetch.RequestRun;
 import io.kestrel.oms.runs.Incoming;
 import io.kestrel.oms.runs.Run;
+import io.kestrel.protocol.OmsReply.StopState;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.SelfTrade;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 import io.kestrel.state.Prefetcher;
+import io.kestrel.state.Table;
 
 /**
  * Every order that holds frozen funds, from its request until its last result. Each is half a cache line: its page knows

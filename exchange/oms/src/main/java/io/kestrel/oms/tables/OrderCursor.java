@@ -1,7 +1,7 @@
 package io.kestrel.oms.tables;
 
-import io.kestrel.protocol.Feature;
 import io.kestrel.oms.runs.Incoming;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.state.Pool;

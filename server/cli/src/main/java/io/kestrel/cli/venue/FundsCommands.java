@@ -142,7 +142,18 @@ public final class FundsCommands {
         public void run(Cluster cluster) throws IOException {
             OmsClient group = cluster.venue().holderOf(account);
             try (Output out = new Output()) {
-                out.row("account", "request", "instrument", "side", "price", "open", "filled", "type", "stop_price", "stop", "cash");
+                out.row(
+                        "account",
+                        "request",
+                        "instrument",
+                        "side",
+                        "price",
+                        "open",
+                        "filled",
+                        "type",
+                        "stop_price",
+                        "stop",
+                        "cash");
                 long afterRequest = 0;
                 for (boolean more = true; more; ) {
                     var page = group.query(new OmsCall.GetOpenOrders(account, afterRequest), OmsReply.OpenOrders.class);

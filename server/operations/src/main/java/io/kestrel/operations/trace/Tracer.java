@@ -94,7 +94,8 @@ public final class Tracer {
             story.tell(
                     Step.NOW,
                     "open: " + (order.buy() ? "buy " : "sell ") + order.open() + " of instrument " + order.instrument()
-                            + " at " + (order.isMarket() ? "market" : order.price()) + ", with " + order.filled() + " filled"
+                            + " at " + (order.isMarket() ? "market" : order.price()) + ", with " + order.filled()
+                            + " filled"
                             + (order.isStop() ? "; its stop is " + order.stop().label() : ""));
         }
         if (state.stage() == Stage.CLOSED) {
