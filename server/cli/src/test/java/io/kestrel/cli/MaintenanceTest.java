@@ -11,6 +11,7 @@ import io.kestrel.platform.Address;
 import io.kestrel.platform.real.disk.SharedScratchpad;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.platform.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,6 +136,17 @@ class MaintenanceTest {
             local.ok("members bus-1");
 
             assertThat(members(local, "bus-1")).hasSize(3).contains(moved);
+        }
+    }
+
+    @Test
+    void rulesAreShownBesideADeadMemberAndNotStarted() throws IOException {
+        try (TestCluster local = new TestCluster(dir).up("")) {
+            local.ok("stop oms-1-c");
+
+            assertThat(local.ok("rules oms-1"))
+                    .contains("oms-1-a," + Release.RULES + "," + Release.RULES, "oms-1-c,,");
+            local.run("rules oms-1 --start " + Release.RULES).failedWith(1, "waits for oms-1-c");
         }
     }
 

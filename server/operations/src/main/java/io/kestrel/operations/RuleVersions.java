@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Starts a new version of a group's rules, once every member can apply it and every other node can read its output. */
@@ -35,43 +36,39 @@ public final class RuleVersions {
     /** The nodes outside the group that have not said that they know this version. */
     public List<String> readersLacking(int version) {
         return cluster.config().readersOf(group).stream()
-                .filter(reader -> !knows(reader, version))
+                .filter(reader -> ask(reader.member()).map(Rules::known).orElse(0) < version)
                 .map(NodeConfig::name)
                 .toList();
     }
 
-    private boolean knows(NodeConfig reader, int version) {
+    private Optional<Rules> ask(Member member) {
         try {
-            NodeClient node = cluster.connections().node(reader.member());
-            return Rules.CODEC
-                            .decode(node.control(NodeMessage.GetRules::new, TIMEOUT))
-                            .known()
-                    >= version;
-        } catch (KestrelException silentOrOld) {
-            return false;
+            NodeClient node = cluster.connections().node(member);
+            return Optional.of(Rules.CODEC.decode(node.control(NodeMessage.GetRules::new, TIMEOUT)));
+        } catch (KestrelException silent) {
+            return Optional.empty();
         }
     }
 
-    /** Asks the members that the group's leader names. Fails unless every one answers. */
-    public Map<String, Rules> byMember() throws IOException {
-        Map<String, Rules> rules = new TreeMap<>();
+    /** Asks the members that the group's leader names. Empty for one that does not answer. */
+    public Map<String, Optional<Rules>> byMember() throws IOException {
+        Map<String, Optional<Rules>> rules = new TreeMap<>();
         for (Member member : requireNonNull(
                         new Maintenance(cluster, line -> {}).leaderOf(group).replica())
                 .members()) {
-            rules.put(
-                    member.name(),
-                    Rules.CODEC.decode(cluster.connections().node(member).control(NodeMessage.GetRules::new, TIMEOUT)));
+            rules.put(member.name(), ask(member));
         }
         return rules;
     }
 
-    public static String waitsFor(int version, List<String> readers) {
-        return "version " + version + " of the rules waits for " + String.join(", ", readers)
+    public static String waitsFor(int version, List<String> nodes) {
+        return "version " + version + " of the rules waits for " + String.join(", ", nodes)
                 + ". Start each on a release that knows it, or take it out of the cluster's file";
     }
 
     public void start(int version) throws IOException {
-        byMember().forEach((member, rules) -> {
+        byMember().forEach((member, answer) -> {
+            Rules rules = answer.orElseThrow(() -> new KestrelException(waitsFor(version, List.of(member))));
             if (version < rules.started()) {
                 throw new IllegalArgumentException(
                         "the rules are at version " + rules.started() + " and cannot go back");

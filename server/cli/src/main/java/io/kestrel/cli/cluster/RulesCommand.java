@@ -6,7 +6,10 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.RuleVersions;
 import io.kestrel.protocol.Rules;
 import java.io.IOException;
+import io.kestrel.client.KestrelException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,14 +32,27 @@ public final class RulesCommand extends ClusterCommand {
             System.out.println(group + " applies version " + version + " of its rules");
             return;
         }
-        Map<String, Rules> members = versions.byMember();
+        List<Rules> known = new ArrayList<>();
+        List<String> lacking = new ArrayList<>();
+        Map<String, Optional<Rules>> members = versions.byMember();
         try (Output out = new Output()) {
             out.row("node", "known", "started");
-            members.forEach((member, rules) -> out.row(member, rules.known(), rules.started()));
+            members.forEach((member, answer) -> answer.ifPresentOrElse(
+                    rules -> {
+                        known.add(rules);
+                        out.row(member, rules.known(), rules.started());
+                    },
+                    () -> {
+                        lacking.add(member);
+                        out.row(member, "", "");
+                    }));
         }
-        int common = members.values().stream().mapToInt(Rules::known).min().orElseThrow();
-        if (members.values().stream().allMatch(rules -> rules.started() < common)) {
-            List<String> lacking = versions.readersLacking(common);
+        int common = known.stream()
+                .mapToInt(Rules::known)
+                .min()
+                .orElseThrow(() -> new KestrelException("no member of " + group + " answered; see kestrel status"));
+        if (known.stream().allMatch(rules -> rules.started() < common)) {
+            lacking.addAll(versions.readersLacking(common));
             if (!lacking.isEmpty()) {
                 System.err.println(RuleVersions.waitsFor(common, lacking));
             }
