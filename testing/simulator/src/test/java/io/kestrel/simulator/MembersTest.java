@@ -636,6 +636,17 @@ class MembersTest {
     }
 
     @Test
+    void norDoesOneWhoseFileIsOfAnotherGeneration() {
+        var bus = new OutgrownBus();
+        ClusterConfig file = bus.alone;
+        bus.founder.file = new ClusterConfig(file.id(), file.generation() + 1, file.instruments(), file.accounts(), file.kafka(), file.tuning(), file.nodes(), file.tlsOnLoopback(), file.placement(), file.zones(), file.sites());
+
+        assertThat(bus.venue.world.runUntil(bus.founder.start()::leads, 10 * World.SECONDS))
+                .as("it leads alone")
+                .isFalse();
+    }
+
+    @Test
     void norDoesOneThatNobodyAnswersUnlessARestoreNeedsItAndItStaysOutOnceAGroupThatRemembersReturns() {
         var bus = new OutgrownBus();
         bus.others.forEach(other -> other.host.cutPower());

@@ -79,8 +79,15 @@ public final class RollSurvey {
                 senders.learn(roll.group(), roll.generation(), roll.lineage());
             }
         });
+        // A restore founds every group anew but the bus, whose old hosts ask under an old generation.
+        long generation = senders.all().stream()
+                .filter(kept -> kept.group().equals(question.group())
+                        && Streams.kind(kept.group()).equals("bus"))
+                .mapToLong(Senders.Sender::generation)
+                .findAny()
+                .orElse(question.generation());
         return Answer.CODEC.encode(new Answer(
-                senders.rollOf(question.group(), question.generation()),
+                senders.rollOf(question.group(), generation),
                 lag.hasLostData(),
                 lag.replica().isRecovering()));
     }
