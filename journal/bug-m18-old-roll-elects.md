@@ -1,6 +1,6 @@
 # M18: bad disks and hosts that had left elected a leader by an old roll
 
-**Fixed, as long as another group remembers the later members: see the last two sections.** Found by models that tested members and storage.
+**Fixed, as long as another group remembers the later members: see the last three sections.** Found by models that tested members and storage.
 
 **How it showed.** In each case the voters were "all members" of a roll that had long been replaced.
 
@@ -60,8 +60,6 @@ A forced admission, a node that is only to be asked, and a restored group's firs
 **Tests.** `norDoesOneWhoseFileWentBackWithItsDisk` passes unmarked, and `MembersTest` has three more cases after it. A planted bug takes the wait out. `MembersTest` and `OldRollTest` now run a matching node that
 remembers nothing, without which no rebooted group there would elect a leader, true or false.
 
-`MembersTest.aWholeVenueThatGoesBackElectsNobodyByItsOldRoll` is expected to fail. The proof covers it, and equally covers hosts that hear only from groups which have not seen the change.
-
 ## The bus
 
 The bus sends no fences, so nobody kept its roll, and it could go back alone.
@@ -75,3 +73,32 @@ So such a leader can mislead only whoever holds the cluster secret while every o
 **Cost.** After reboots, the bus's election takes a second longer while any node that it asks is down.
 
 **Tests.** `aBusThatGoesBackAloneElectsNobody` replaces the expected failure. `norDoesOneThatNobodyAnswersAndItStaysOutOnceAGroupThatRemembersReturns` marks the election as an expected failure, and demands the stop. It caught a first version that stopped asking if the old disk had not started rules 6.
+
+## What the proof did not cover
+
+The proof needs a run in which the same messages must lead to an election. We had stretched it over four cases that have no such run, or need not have one.
+
+| Case | Fix |
+| --- | --- |
+| The bus went ahead unanswered, for a restore's sake | It waits like the others. A restore tells its members to go ahead (`ElectUnconfirmed`), and they then ask on as before |
+| The group that answered had never heard of the changes | Every leader has the groups of the other kinds commit its roll, and refuses the next change until they have (`RollNotice`). So each rules out a roll that is two changes old |
+| Of three that could answer, one had missed the change, one had an old disk, and the third was silent | A member that is recovering counts only once all of its group have answered. We found this one while writing the proof down |
+| A restore had raised the generation, and the bus's old hosts asked under the old one | The bus outlives a restore, so its roll is given whatever the generation. We found this by reading too |
+
+The change carries the other groups' members, as the command finds them. In a switchover the leader's own file has only the old site, and the second change would have waited for good.
+
+After a power cut that destroys a host, every group lacks a member, and each would wait for the others' replacements. So once `members` has named a replacement, most of a group's nodes are enough again.
+
+| Not built | Why not |
+| --- | --- |
+| Answers from every other group, in place of making changes wait | Trading must resume after a power cut while the bus is away |
+| Making a replacement in an election wait for the other groups | They may be waiting for theirs, and have no leader to commit anything |
+
+**What cannot be fixed.** Let most members of one other group go back as well, and the rest of the venue be silent. The hosts then have the same bytes and get the same messages as after a power cut with those others away, after which they must resume unaided. That is now in the fault model.
+
+**What is left without such a proof.** Two replacements in elections, or two changes by an earlier release, while another group is away throughout and is later the only one to answer.
+
+**Cost.** `members` fails after 15 s, and names the group, if it has a second change to make while another group has no leader. A rebooted bus serves no `sync` until another group runs. Each new leader of a group whose members have ever changed costs the other groups one entry.
+
+**Tests.** In `MembersTest`: `aSecondChangeWaitsUntil...`, `rebootedMembersOfAnotherGroup...` and `norDoesOneThatNobodyAnswers...`, which was expected to fail. `aWholeVenueThatGoesBackResumes...` states the fault model.
+`OldRollTest` needs a false leader, so its other group now goes back too. `RestorePlanTest.aBusThatHasRebootedAlone...` has the restore.

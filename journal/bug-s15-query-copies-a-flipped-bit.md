@@ -1,6 +1,6 @@
 # What was left of S15: a query or a snapshot copied a flipped bit
 
-**Fixed, except for `status` and refusals before the log.** Listed by the model that made [output wait for a majority](agreed-output.md).
+**Fixed, as far as it can be: see the last section.** Listed by the model that made [output wait for a majority](agreed-output.md).
 
 **How it showed.** In the simulator, one bit of a balance flips in the leader's memory, and the next query gives the wrong balance. A snapshot kept such a bit under a good checksum, so a peer that fetched it made a wrong majority.
 
@@ -36,7 +36,7 @@ We first overlooked one reply that rightly differed: matching answered a start o
 Each array keeps the XOR of its words up to date at every write. An image XORs what it copies, and stops the node if the two differ, before the file is valid. A restart replays from the last snapshot.
 It is local, so no format or rule changes. A weighted sum would also catch two flips in one column of bits, but it depends on alignment, and a false alarm would stop every replica.
 
-## Cost, and what is left
+## Cost
 
 A query takes one more round trip within its group, or two if its answer is changing. Followers spend as much on queries as the leader, and a query is at most 4 KiB. Each write of state also reads the old value.
 
@@ -49,8 +49,21 @@ Three alternating pairs on a busy host with 32 cores showed no cost to orders ab
 | Its longest bus silence, ms | 61, 72, 55 | 56, 28, 87 |
 | Core-seconds that the host withheld | 36, 86, 17 | 77, 11, 154 |
 
-`status` and metrics are one node's own view, and must be given when no majority runs. A node that is alone cannot tell a word that has flipped from one that was always so, short of reading its whole state against the XOR for each answer.
-A refusal before the log reads only the rules' version and who may call, and changes nothing. Sending it through the log would let a revoked key fill the disk. The bus's consumers are on the heap, where the full digest covers them ten times a second.
-No check can cover a bit that flips in a buffer after the last comparison, so ECC memory is still needed.
+**Tests.** `FlippedBitTest`; `MemoryTest.noImageIsFinishedOfAStateInWhichABitHasFlipped`; `TickerTest.aFollowerWithOtherSumsCachedGivesTheLeadersVeryPages`; and three planted bugs.
 
-**Tests.** `FlippedBitTest`, whose `norDoesStatus` is expected to fail; `MemoryTest.noImageIsFinishedOfAStateInWhichABitHasFlipped`; `TickerTest.aFollowerWithOtherSumsCachedGivesTheLeadersVeryPages`; and three planted bugs.
+## Status, metrics and refusals
+
+`status` and metrics are one node's own view, and must be given when no majority runs. Sending a refusal through the log would let a revoked key fill the disk.
+We had concluded that a node could check these only by reading its whole state against the XOR for each answer. That was wrong: they read only counts and settings, and each array has an XOR of its own.
+
+**Fix.** Before such an answer, order management checks every array of up to 2,048 plain words, two marked tables, and each array's count of records, which now has a copy that is kept by its changes (`Memory.areCountsIntact`).
+On a difference `status` shows that as its only alarm, the state's metrics and the refusal are left out, and the node stops in its next turn. Matching and the bus report nothing from such arrays. Allocating or freeing a record costs one more store, which was not measured.
+
+We first meant to list the arrays that are read. The next metric would have outdated the list, so the rule goes by size, and a test inverts every word that is not checked and demands the same status and metrics.
+It found that the size of FIX's notes is a row of a table. Checking every small array of any kind would have been simpler, but the simulator asks for the status all the time, and that would have stopped each faulty node before the checks of queries and snapshots were tested.
+
+**Proof that some flips stay.** A node that answers alone reads a value, checks it, and then copies it through registers and buffers to a socket. Whatever checks are added, one is the last, and a bit that flips after it leaves with a good checksum.
+The checks' own code and flags lie in the same memory. What a node says only of itself, such as its term or the length of a queue, has no peer that could compute it, so a second copy would only narrow that window.
+The fault model therefore leaves such flips to ECC memory.
+
+**Tests.** `norDoesStatus` was expected to fail, and passes. `norDoMetrics` and `theyReadNoWordThatIsNotChecked` are new. No test stages a refusal.

@@ -8,10 +8,10 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.operations.MemberChanges;
 import io.kestrel.platform.Address;
+import io.kestrel.platform.Release;
 import io.kestrel.platform.real.disk.SharedScratchpad;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
-import io.kestrel.platform.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,8 +144,7 @@ class MaintenanceTest {
         try (TestCluster local = new TestCluster(dir).up("")) {
             local.ok("stop oms-1-c");
 
-            assertThat(local.ok("rules oms-1"))
-                    .contains("oms-1-a," + Release.RULES + "," + Release.RULES, "oms-1-c,,");
+            assertThat(local.ok("rules oms-1")).contains("oms-1-a," + Release.RULES + "," + Release.RULES, "oms-1-c,,");
             local.run("rules oms-1 --start " + Release.RULES).failedWith(1, "waits for oms-1-c");
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.process.NodeProcess;
+import io.kestrel.platform.real.disk.SharedScratchpad;
 import io.kestrel.protocol.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,26 @@ import org.junit.jupiter.api.io.TempDir;
 class RestorePlanTest {
     @TempDir
     Path dir;
+
+    @Test
+    void aBusThatHasRebootedAloneElectsALeaderOnlyForARestore() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok("down");
+            try (Cluster cluster = local.open()) {
+                SharedScratchpad.delete(cluster.config().id(), "bus-1-a");
+            }
+            local.ok("start bus-1-a");
+            local.ok("start ledger-1");
+            local.awaitStatus(
+                    "the bus to wait", status -> status.node("bus-1-a").note().contains("another group"));
+
+            local.ok("restore --accept-data-loss --from " + dir.resolve("backup"));
+
+            local.ok("up");
+            local.ok("verify");
+        }
+    }
 
     @Test
     void refusalsAreNamedSavedRowsStayAndAPlanIsRefusedOnceTheClusterHasRunAgain() throws IOException {

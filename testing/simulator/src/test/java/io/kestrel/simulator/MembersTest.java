@@ -639,7 +639,18 @@ class MembersTest {
     void norDoesOneWhoseFileIsOfAnotherGeneration() {
         var bus = new OutgrownBus();
         ClusterConfig file = bus.alone;
-        bus.founder.file = new ClusterConfig(file.id(), file.generation() + 1, file.instruments(), file.accounts(), file.kafka(), file.tuning(), file.nodes(), file.tlsOnLoopback(), file.placement(), file.zones(), file.sites());
+        bus.founder.file = new ClusterConfig(
+                file.id(),
+                file.generation() + 1,
+                file.instruments(),
+                file.accounts(),
+                file.kafka(),
+                file.tuning(),
+                file.nodes(),
+                file.tlsOnLoopback(),
+                file.placement(),
+                file.zones(),
+                file.sites());
 
         assertThat(bus.venue.world.runUntil(bus.founder.start()::leads, 10 * World.SECONDS))
                 .as("it leads alone")

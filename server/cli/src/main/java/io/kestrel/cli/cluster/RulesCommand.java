@@ -2,15 +2,15 @@ package io.kestrel.cli.cluster;
 
 import io.kestrel.cli.common.ClusterCommand;
 import io.kestrel.cli.common.Output;
+import io.kestrel.client.KestrelException;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.RuleVersions;
 import io.kestrel.protocol.Rules;
 import java.io.IOException;
-import io.kestrel.client.KestrelException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -82,11 +82,11 @@ final class RollNotice {
 
     private void tell(String group, Member member, Lineage roll) {
         // The bus may have run since before a restore, and a roll of an earlier generation would not be kept.
-        ClusterConfig config = Streams.kind(node.group()).equals("bus") ? node.routes().config() : node.config();
+        ClusterConfig config =
+                Streams.kind(node.group()).equals("bus") ? node.routes().config() : node.config();
         survey.ask(
                 member,
-                call -> new NodeMessage.KeepRoll(
-                        call, node.group(), config.generation(), roll),
+                call -> new NodeMessage.KeepRoll(call, node.group(), config.generation(), roll),
                 done -> keptBy.put(group, roll));
     }
 }
