@@ -126,7 +126,7 @@ class DeadlinePropertyTest {
         }
 
         private void jump() {
-            long millis = (long) Math.pow(TimeUnit.DAYS.toMillis(400), random.nextDouble());
+            long millis = (long) Math.pow((double) TimeUnit.DAYS.toMillis(400), random.nextDouble());
             long signedMs = random.nextBoolean() ? millis : -millis;
             Stream<SimHost> hosts = random.nextInt(3) == 0
                     ? Stream.concat(Stream.of(floor.desk), tiers.stream().flatMap(List::stream))
