@@ -10,7 +10,7 @@ public final class LocalPath {
 
     private LocalPath() {}
 
-    /** @throws IllegalArgumentException with a message that follows the name of the option or key */
+    /** A refusal's message is meant to follow the name of the option or key. */
     public static Path parse(String text) {
         if (text.isEmpty() || text.indexOf(0) >= 0) {
             throw new IllegalArgumentException("must be a path");
