@@ -17,8 +17,8 @@ It now takes the generation from order management, at the cost of one more query
 
 **Cost.** After each lossy restore, trades, candles and tickers fail until the record has been read again.
 
-**Open.** A group that is restored with older rules, or from nothing, notes its loss when rules 6 start. If it has settled a result by then, as after a restore by 0.5.0, it no longer knows where the backup ended.
-`LostResultsTest.soDoesOneThatHasSettledAResultSince` is expected to fail. These traces of that point were weighed by reading the code, and none was built:
+**Restores by 0.5.0 and earlier.** A group that is restored with older rules, or from nothing, notes its loss when rules 6 start. If it has settled a result by then, as after a restore by 0.5.0, it no longer knows where the backup ended.
+These traces of that point were weighed by reading the code, and none was built:
 
 | Trace | Why it does not give the last result that was kept |
 | --- | --- |
@@ -33,6 +33,12 @@ No reading of the state and the record can be exact in general. Let two accounts
 requests that trade nothing. The rows and the opening are then the same, and so are the requests' numbers, but the right candles differ. Only the record of requests tells the two apart, until its retention ends.
 The exact point is in the restored backup's manifest. A command could take it from there, but that is a new operator's step, and needs that backup.
 
-**Test.** `ApiTest.theMarketsHistoryForgetsTheTradesAndBustsThatARestoreUndid`.
+**So the API refuses.** A trade is in doubt if the next restore has left neither a [cutoff](history-cutoffs.md) nor a range of lost results for its matching group. A call that would include such an instrument's trades of that generation gets 409,
+and every other span is served. That also refuses the history before a promotion by 0.5.0, whose ledger may have had no undone row: the record cannot tell it from a restore.
+A promotion's interim generation has no opening, and must not count as a restore, or the history before each promotion by 0.6.0 would be refused too.
+
+New restores do put the backup's end into the opening after all. Result IDs alone would count a trade twice that a promotion has settled again, once the old site's rows are stored.
+
+**Tests.** `TradesBeforeAnOldRestoreTest` restores with 0.5.0 on real processes. `MarketHistoryTest` has the doubt and the promotion. `ApiTest.theMarketsHistoryForgetsTheTradesAndBustsThatARestoreUndid`.
 
 `LostResultsTest` was seen to fail if no loss is noted when rules 6 start.
