@@ -50,7 +50,7 @@ Its first run failed 5 of 240 seeds, and the next 9 of 480. After the fixes belo
 | Fault 5's fix | 0 of 48 |
 | The check for rows inside an old gap | 0 of 48 |
 
-So the model seldom reaches the last five, and those seeds say nothing for the last two.
+So the model seldom reaches the last five. Each has a test in `LostRowsTest`, which was seen to fail without it.
 
 ## What it found
 

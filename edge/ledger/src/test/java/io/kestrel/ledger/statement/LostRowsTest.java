@@ -3,7 +3,9 @@ package io.kestrel.ledger.statement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.ledger.record.Copies;
 import io.kestrel.ledger.record.CutoffPlanner;
+import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
@@ -146,6 +148,40 @@ class LostRowsTest {
                 .isEqualTo(statement(
                         without((stream, id) -> stream.endsWith("2") && id <= Generations.start(2)),
                         MONDAY.plusDays(1)));
+    }
+
+    @Test
+    void aPromotionsInterimTradeDoesNotEndADay() {
+        venue.nowMs += Draft.DAY_MS;
+        venue.matchUnsettled(1, 2);
+        ModelVenue.State cut = venue.save();
+        venue.settleInterim(cut);
+        Map<String, Long> keptIds = new HashMap<>();
+        cut.ends.forEach((stream, end) -> keptIds.put(stream, end.id()));
+        Map<String, Long> interimIds = Map.of("trades-1", venue.lastId("trades-1"));
+        venue.restore(
+                venue.state, CutoffPlanner.ofPromotion(keptIds, interimIds, 3).ranges());
+        nextDay();
+
+        assertThatThrownBy(() -> statement(whole(), MONDAY)).hasMessageContaining("the record may lack entries");
+    }
+
+    @Test
+    void anOldRestoresDayFailsWhileALedgerHasRowsInsideItsGap() {
+        ModelVenue.State backup = venue.save();
+        ModelLedger restored = whole();
+        venue.transfer();
+        ModelLedger returned = whole();
+        venue.restore(backup, List.of());
+        nextDay();
+        var start = new Position(Generations.start(2), 0);
+        backup.ends.forEach((stream, end) -> restored.addOldGap(stream, new Gap(end, start, Gap.Cause.UNPROVED)));
+        restored.postAll();
+
+        assertThat(statement(restored, MONDAY))
+                .noneMatch(line -> line.reference().equals("k0"));
+        assertThatThrownBy(() -> statement(new Copies(List.of(restored, returned)), MONDAY))
+                .hasMessageContaining("empty any ledger");
     }
 
     @Test

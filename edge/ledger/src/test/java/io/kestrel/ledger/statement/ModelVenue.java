@@ -114,8 +114,13 @@ final class ModelVenue {
         match(buyer, 1 + (buyer + random.nextInt(2 * groups - 1)) % (2 * groups));
     }
 
-    /** The buyer is the taker. */
     void match(int buyer, int seller) {
+        matchUnsettled(buyer, seller);
+        eachGroup().filter(group -> random.nextInt(4) > 0).forEach(this::settle);
+    }
+
+    /** The buyer is the taker. */
+    void matchUnsettled(int buyer, int seller) {
         var fill = new Trade();
         fill.timeMs = nowMs;
         fill.generation = generation;
@@ -128,7 +133,6 @@ final class ModelVenue {
         fill.price = random.nextLong(1, 300);
         fill.quantity = random.nextLong(1, 300);
         state.fills.add(fill);
-        eachGroup().filter(group -> random.nextInt(4) > 0).forEach(this::settle);
     }
 
     void settleAll() {
