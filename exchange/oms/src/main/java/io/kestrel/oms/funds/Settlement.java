@@ -101,7 +101,7 @@ public final class Settlement {
         }
         while (results.hasMore()) {
             changes.beforeResults(group, timeMs);
-            apply(group, results.nextRun(), timeMs);
+            apply(group, results.nextRun());
         }
         sent.advanceTo(group, lastSequence);
         uncounted.onSettled(group, lastSequence);
@@ -110,7 +110,7 @@ public final class Settlement {
         return null;
     }
 
-    private void apply(int group, ResultRun run, long timeMs) {
+    private void apply(int group, ResultRun run) {
         for (int at = 0; at < run.count; at++) {
             FlatResult result = results.next(run, at);
             if (result.account == 0) {
