@@ -293,6 +293,16 @@ enum PlantedBug {
             "roles.vetting().allowsElection()",
             "true",
             () -> new MembersTest().norDoesItBesideAGroupThatRemembersAndOneThatDoesNot(true)),
+    OLD_DISK_CONFIRMS_A_ROLL(
+            "node/common/RollSurvey",
+            "(complete || !answer.recovering())",
+            "true",
+            () -> new MembersTest().rebootedMembersOfAnotherGroupConfirmNothingUntilAllHaveAnswered()),
+    CHANGE_OUTRUNS_THE_OTHER_GROUPS(
+            "node/common/RollSurvey",
+            "notice.objectionTo(change)",
+            "\"\"",
+            () -> new MembersTest().aSecondChangeWaitsUntilTheOtherGroupsHaveTheFirstWhereverTheyAre()),
     ROLL_OF_THE_BUS_NOT_KEPT(
             "node/common/RollSurvey",
             "notice.poll(nowNs);",
