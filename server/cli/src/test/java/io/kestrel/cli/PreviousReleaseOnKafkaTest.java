@@ -28,7 +28,6 @@ class PreviousReleaseOnKafkaTest {
     void onKafkaEachReleaseFencesTheOtherAndReadsWhatItWrote(@TempDir Path dir, @TempDir Path brokers)
             throws IOException {
         PreviousRelease old = new PreviousRelease("0.6.0");
-        List<String> groups = List.of("oms-1", "matching-1");
         try (LocalKafka kafka = LocalKafka.on(brokers, 3);
                 TestCluster local = new TestCluster(dir)) {
             kafka.startAll(false, "");
