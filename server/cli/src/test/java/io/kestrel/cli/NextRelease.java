@@ -39,6 +39,7 @@ final class NextRelease {
                 "platform/real/ServerHandshake",
                 "oms/OmsMachine",
                 "oms/CallRules",
+                "matching/book/RulesVersion",
                 "protocol/Rules")) {
             change(user, UnaryOperator.identity());
         }

@@ -28,7 +28,7 @@ class RollingUpgradeTest {
             local.ok("snapshot oms-1-a");
             local.ok("replace-disk --erase oms-1-b");
 
-            next.run(local, "restart gateway-2 ledger-2 ledger-3 oms-1-b oms-1-c")
+            next.run(local, "restart gateway-2 ledger-2 ledger-3 matching-1-b matching-1-c oms-1-b oms-1-c")
                     .lines();
             assertThat(Await.until(
                             TestCluster.PATIENCE,

@@ -239,9 +239,9 @@ class VenueCommandsTest {
     @Test
     void rulesStartOnlyAtAVersionThatEveryMemberKnows() {
         for (String group : List.of("oms-1", "matching-1")) {
-            assertThat(local.ok("rules " + group)).contains("node,known,started", group + "-a,6,6");
-            local.ok("rules --start 6 " + group);
-            local.run("rules --start 7 " + group).failedWith(1, "knows the rules only up to version 6");
+            assertThat(local.ok("rules " + group)).contains("node,known,started", group + "-a,7,7");
+            local.ok("rules --start 7 " + group);
+            local.run("rules --start 8 " + group).failedWith(1, "knows the rules only up to version 7");
             local.run("rules --start 1 " + group).failedWith(2, "cannot go back");
         }
     }

@@ -49,7 +49,7 @@ public final class SqliteFile {
         }
         Files.createDirectories(requireNonNull(file.getParent()));
         // A lock on the file itself would end whenever SQLite closed it.
-        return FileDisk.tryLock(file.resolveSibling(file.getFileName() + ".lock"))
+        return FileDisk.tryLock(file.resolveSibling(file.getFileName() + ".lock"), file.toString())
                 .orElseThrow(
                         () -> new IllegalArgumentException(database + " is in use by another ledger, and one file is"
                                 + " one copy. Leave it to that one, and change or remove this ledger's jdbc_url"));

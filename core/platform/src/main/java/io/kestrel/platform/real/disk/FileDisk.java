@@ -47,7 +47,7 @@ public final class FileDisk implements Disk, Closeable {
         Path path = folder.toAbsolutePath();
         createDurably(path);
         PrivateFiles.folder(path);
-        FileChannel lock = tryLock(path.resolve(LOCK_FILE))
+        FileChannel lock = tryLock(path.resolve(LOCK_FILE), "the data folder " + path)
                 .orElseThrow(() -> new IOException("the data folder " + path + " is in use by another process"));
         try {
             return new FileDisk(path, lock, blockBytesOf(path));
@@ -58,7 +58,7 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     /** Locks a file, creating it if it is missing, until the result is closed. Empty if another process keeps it. */
-    public static Optional<FileChannel> tryLock(Path file) throws IOException {
+    public static Optional<FileChannel> tryLock(Path file, String guarded) throws IOException {
         FileChannel lock = FileChannel.open(PrivateFiles.file(file), WRITE);
         try {
             for (long startNs = System.nanoTime(); lock.tryLock() == null; LockSupport.parkNanos(LOCK_RETRY_NS)) {
@@ -73,7 +73,7 @@ public final class FileDisk implements Disk, Closeable {
             throw e;
         } catch (OverlappingFileLockException e) {
             lock.close();
-            throw new IOException(file + " is already in use by this process", e);
+            throw new IOException(guarded + " is already in use by this process", e);
         }
     }
 
