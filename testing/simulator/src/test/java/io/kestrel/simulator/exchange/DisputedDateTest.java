@@ -222,6 +222,35 @@ class DisputedDateTest {
         assertThat(venue.trades()).hasSize(1);
     }
 
+    /** The final audit excuses any early expiry once a clock has jumped. */
+    @ParameterizedTest
+    @CsvSource({
+        "oms-1, 1, 60000, 0",
+        "oms-1, 3, -60000, 0",
+        "oms-1, 3, 60000, 60000",
+        "matching-1, 1, 60000, 0",
+        "matching-1, 3, -60000, 0"
+    })
+    void noOrderExpiresEarlierThanMostClocksSayNorOnceTheyAreBack(String group, int clocks, long byMs, long earlyMs) {
+        List<SimHost> wrong = hosts(group).subList(0, clocks);
+        wrong.forEach(host -> host.jumpWallClock(byMs));
+        assertRestsAlmostUntilItsExpiryLess(earlyMs);
+
+        wrong.forEach(host -> host.jumpWallClock(-byMs));
+        assertRestsAlmostUntilItsExpiryLess(0);
+    }
+
+    private void assertRestsAlmostUntilItsExpiryLess(long earlyMs) {
+        venue.world.runFor(2 * SECONDS);
+        int before = venue.trades().size();
+        venue.sell(venue.trueMs() + earlyMs + 1_000);
+        venue.world.runFor(900 * MILLIS);
+        venue.buy();
+        venue.settle();
+
+        assertThat(venue.trades()).hasSize(before + 1);
+    }
+
     private void assertTradesAndClosesAt(long aheadMs) {
         assertTradesAt(aheadMs);
         assertThat(closing(aheadMs)).isInstanceOf(OmsReply.DaysClosed.class);
