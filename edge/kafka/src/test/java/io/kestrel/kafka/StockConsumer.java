@@ -7,6 +7,7 @@ import io.kestrel.protocol.Position;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,13 +68,14 @@ public final class StockConsumer {
 
     /**
      * Checks every record's ID, previous ID and checksums, and returns the last ID and checksum. It goes where a closing record says, and
-     * allows repeats only at the start of that topic.
+     * allows only exact repeats, at the start of that topic.
      */
     public static Position readAll(String bootstrap, String topic) {
-        return readOn(bootstrap, topic, 0, new CRC32C());
+        return readOn(bootstrap, topic, new ArrayList<>(), new CRC32C());
     }
 
-    private static Position readOn(String bootstrap, String topic, long afterId, CRC32C crc) {
+    private static Position readOn(String bootstrap, String topic, List<byte[]> seen, CRC32C crc) {
+        long afterId = seen.size();
         var partition = new TopicPartition(topic, 0);
         long id = afterId;
         try (var consumer = open(bootstrap, Map.of())) {
@@ -83,12 +85,17 @@ public final class StockConsumer {
                 for (var record : consumer.poll(Duration.ofMillis(100))) {
                     Header moved = record.headers().lastHeader("kestrel-moved");
                     if (moved != null) {
-                        return readOn(bootstrap, new String(moved.value(), StandardCharsets.UTF_8), id, crc);
+                        return readOn(bootstrap, new String(moved.value(), StandardCharsets.UTF_8), seen, crc);
                     }
                     ByteBuffer value = ByteBuffer.wrap(record.value());
-                    if (value.get() != 1 || (id == afterId && value.getLong(13) <= id)) {
+                    if (value.get() != 1) {
                         continue;
                     }
+                    if (id == afterId && value.getLong(13) <= id) {
+                        assertThat(record.value()).as("a repeat").isEqualTo(seen.get((int) value.getLong(13) - 1));
+                        continue;
+                    }
+                    seen.add(record.value());
                     assertThat(value.getLong()).as("previous ID").isEqualTo(id);
                     assertThat(value.getInt()).as("previous checksum").isEqualTo((int) crc.getValue());
                     assertThat(value.getLong()).as("ID").isEqualTo(++id);
