@@ -509,3 +509,66 @@ A model that wrote none of them reviewed the changes to tests from a766cac7 to 2
 | `DaybookTest`, for [truss-3](bug-truss-3-entries-behind-an-excused-gap.md) | It demanded a statement whose balances were wrong, and now demands the failure |
 
 Another model found that a98d6733 had deleted one case of `WaitsTest`, and dropped a Logon on the second from another. The first is [back](bug-mullion-1-a-padded-answer-seemed-a-step-back.md), and the second is an [expected failure](bug-mullion-2-4-fresh-fix-orders-seem-old.md).
+
+## Changed for 0.7.0
+
+A model that wrote none of them read every change to an existing test, checker, planted bug or audit file, from ed4e304c through **cd04df86**.
+It found none that hides a fault. Verdicts are from reading unless a run is named. No other model has checked its own changes, which only add demands.
+
+### Loosened, and restored
+
+| Test | What had gone | Now |
+| --- | --- | --- |
+| `FinalAudit`, expiries | Orders now expire by the latest possible date. The audit excused *any* early expiry once any replica's clock had jumped, either way, or its processor had been slow. With the sign of the doubt dropped, 32 seeds with expiries, `ExpiryTest` and `ClocksInOutagesTest` all passed | **In part.** `DisputedDateTest.noOrderExpiresEarlier...` bounds it to 100 ms in five cases, and fails for that bug and for a doubled doubt. The seeds still have no bound |
+| `StockConsumer.readAll` | It passed over a later topic's repeats by their IDs alone | They must be the same bytes, as in `testing/audit/topics.py`. `KafkaLostTailTest` and `ForcedOnKafkaTest` were run and pass |
+
+### Looser, because the product does less
+
+| Test | Verdict |
+| --- | --- |
+| The upgrade tests | 0.6.0 is the previous release, and nodes of 0.5.0 must be refused. Demands on a group that serves under rules 4 or 5 are gone, with one planted bug. `OldReleaseRefusedTest` tries no command of 0.5.0 |
+| `UpgradeFrom040Test`, `UpgradeGateTest` | `add-feed` and `rotate secret add` are no longer refused beside 0.4.0. The guard was deleted, and nothing tests what they do there |
+| `PreviousReleaseTest`, its twin on Kafka, `RollingUpgradeTest` | Order management's rules now wait for matching, so matching goes first. `UpgradeGateTest.orderManagementWaitsForMatching` has the other order |
+| `MembersTest` (M18), `KafkaLostOffsetsTest` (K19) | **Reversed.** Each expected failure now demands the old behaviour, which the fault model names. Neither case was fixed |
+| `DailyStatementTest` (D2) | **Reversed.** A day that was closed in advance stays as it is, and the entry must be on a later day. `DisputedDateTest` shows that a jump closes none. `DatePropertyTest` allows ten minutes for each reboot of a whole group, as the guarantees say |
+| `KafkaContinuityTest` (N7) | **A weaker demand.** The manual's consumer must get each ID once. The topic itself may still be out of order |
+| `KafkaLostTailTest` (wires-4) | A later topic repeats all from the trim point, and a stock consumer sees those repeats. A loss before that point is still only an alarm |
+| `LostResultsTest` (doors-6) | It wanted a point that no data gives. `MarketHistoryTest` and `TradesBeforeAnOldRestoreTest` demand a refusal instead |
+| `RecoveredClaimsTest` (latch-3) | A stopped group is now a refusal, which is asserted. The claim and the revocation must still arrive, from a group without a leader |
+| `PostgresTest` | Its role needs one more documented right |
+
+### Slightly looser, and not restored
+
+| Test | Verdict |
+| --- | --- |
+| `Wiretap`, `SendersTimes` | Stricter in what must be cancelled, and forwarded deadlines are now checked under wrong clocks. Looser in what may be: the checker believes the sender's token and time, where it measured the wait itself. A token that was 15 ms too old still failed `SlowTurnTest` |
+| `WaitsTest` | Its model checks every order against its true time, which is stricter. But its window always reopens within 490 ms, just inside the 500 ms that `Waits` assumes. The orders of a firm that answers no TestRequest must now age after a burst |
+| `HeldOutputTest` | Seed 70003738 no longer reaches the stall, so it is staged. A planted bug shows that the staging finds it |
+| truss-4, M18, J15, N7 | What is left of each is a known issue with no expected failure |
+
+### As strict, or stricter
+
+| Test | Verdict |
+| --- | --- |
+| `SilentGroupTest` | Changed after it failed, and the test was wrong. The wait only finds the moment for the fault, and checks every 10 ms could miss each look. It now has 1 s, not 20 s. The faults, the 16 s and the assertions are the same |
+| `OldRollTest` | Matching now remembers the roll and would prevent the false leader, so its disk goes back too. The assertions and all nine planted bugs stay |
+| `FlippedBitTest` (S15) | Stricter: one alarm that names the memory, then the stop, and unchanged balances |
+| `SitesTest` | The same cuts and sums. It must leave out the second copy, or the cuts would be mended |
+| `RecordGapsTest` | The old steps' answer was skew-2's guess. A new case demands the refusal there |
+| `DailyStatementTest.aMakersFill...` | One number of its staging changed, since no backup has two groups at different results. The assertions are the same |
+| `RestoredOntoEmptyLedgersTest`, `ContainersTest`, `SilentLedgerTest`, `KeeperFaultsTest`, `GivenUpArchiveTest` | Refusals and warnings became right answers, which are asserted, mostly with `verify`. crate-3 moved to real processes. A refusal for a silent ledger's rows is still demanded |
+| `ClockReturnsTest`, `WallClockTest`, `TransitTest`, `StepsBackTest`, one case of `FixSessionTest` | Gone with their mechanisms. Their successors compare with the simulator's true time. Order management's old `DeadlinesTest` cases still run, under rules 6 |
+| `Exchange.endExpiries` | Stricter: it no longer moves matching's clocks to end orders |
+| The others | Expected failures that became assertions, new fields, or only additions |
+
+### New tests, tried against bugs
+
+Their authors had not seen these fail. Each bug was one edit, compiled apart and put ahead of the jar. Unchanged, the tests pass.
+
+| Code | Bugs | Caught |
+| --- | --- | --- |
+| `Logon`, `Engine`, `Timestamps` | A test Logon or an old one is taken; a wait in the socket ages it; a later Logon is unchecked; a leap second is refused | 5 of 5, by `LogonTest` and the session's tests |
+| `Waits` | An empty socket or any answer ends a backlog; no answer does; an answer counts from its arrival; nothing is asked while messages are held | 5 of 5, by `WaitsTest` |
+| `KeptLog` | The synced index is not written; a restart or an append lowers it; an unknown extent counts as whole | 4 of 4, by `KeptLogTest` |
+| `RemoteClock` | No drift; a clock that stood still is not read afresh | 2 of 2, by `RemoteClockTest` |
+| `CutoffPlanner` | Groups need not be at rest; several count as one; a change counts without its trade; another history counts; a later opening is ignored; rows behind the stated end are ignored; a group that is behind the backup is believed | **5 of 7**, by `CutoffPlannerTest`. The last two passed. The very last also passed `RecoveredDaysTest`: the comparison that follows mostly implies that check |
