@@ -249,15 +249,38 @@ class OldRollTest {
 
         bus.start();
 
-        site.await("the founder stops", () -> !founder.leads());
-        assertNever("it leads again", founder::leads);
-        assertThat(fencedTerm(bus)).isEqualTo(term).isLessThan(founder.status().term());
-        assertThat(founder.status().waitingFor()).contains("two histories");
+        requireRefusalBy(bus, term);
 
         force(founder);
         site.await(
                 "the operator's word counts",
                 () -> founder.leads() && fencedTerm(bus) == founder.status().term());
+    }
+
+    /** A notice of the roll goes only to the nodes in the sender's file. A fence finds the receiver's leader anywhere. */
+    @Test
+    void soDoesOneWhoseLeaderIsNotInTheSendersFile() {
+        Machine bus = site.startOnlyNodeOf("bus-1", firstFile);
+        site.await("the bus is fenced", () -> fencedTerm(bus) > 0);
+        bus.file = site.withNodeAt(firstFile, "bus-1", "x1");
+        Machine unlisted = join(site, bus, "x1");
+        handOver(bus, unlisted);
+        site.world.runFor(World.SECONDS);
+        grow().forEach(member -> member.host.crash());
+        long term = fencedTerm(unlisted);
+        Stream.of(bus, unlisted).forEach(machine -> machine.host.crash());
+        goBack(5);
+
+        Stream.of(bus, unlisted).forEach(Machine::start);
+
+        requireRefusalBy(unlisted, term);
+    }
+
+    private void requireRefusalBy(Machine receiver, long fencedTerm) {
+        site.await("the founder stops", () -> !founder.leads());
+        assertNever("it leads again", founder::leads);
+        assertThat(fencedTerm(receiver)).isEqualTo(fencedTerm).isLessThan(founder.status().term());
+        assertThat(founder.status().waitingFor()).contains("two histories");
     }
 
     private static long fencedTerm(Machine receiver) {

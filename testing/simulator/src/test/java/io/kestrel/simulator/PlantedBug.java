@@ -75,7 +75,7 @@ enum PlantedBug {
             "replication/raft/Candidacy",
             "(standsIn || !isReplaying())",
             "true",
-            () -> new ReplayTest().theElectionWaitsForAFollowersReplayAndOutputFollowsItAtOnce(false)),
+            () -> new ReplayTest().aMemberThatReplaysLeavesTheElectionToAReadyMajorityThatStartsAfterIt()),
     DIVERGED_NODE_LEADS(
             "replication/raft/Leader",
             "return agreed && !agreement.isDisputed()",
@@ -282,7 +282,7 @@ enum PlantedBug {
             "stream/GroupReceiver",
             "!shown.isSameRoll(session.lineage())",
             "false",
-            () -> new OldRollTest().aReceiverRefusesItsLeaderWhateverItsTermAndStopsIt(false)),
+            () -> new OldRollTest().soDoesOneWhoseLeaderIsNotInTheSendersFile()),
     SENDERS_LOST_IN_A_SNAPSHOT(
             "stream/apply/Interpreter",
             "head.senders().forEach(senders::keep);",

@@ -262,6 +262,27 @@ class ReplayTest {
         requireOutputRightAfterALateElection();
     }
 
+    /** It has waited longest, and the others would vote for it. */
+    @Test
+    void aMemberThatReplaysLeavesTheElectionToAReadyMajorityThatStartsAfterIt() {
+        List<SimReplica> ready = scenario.peersOf(replaying);
+        ready.forEach(scenario::snapshot);
+        scenario.exchange.await(
+                "the logs are equal",
+                () -> ready.stream()
+                        .allMatch(replica -> scenario.statusOf(replica).lastIndex()
+                                == scenario.statusOf(replaying).lastIndex()));
+        ready.forEach(replica -> replica.host().crash());
+        restartSlowly(false);
+
+        ready.forEach(replica -> replica.host().start());
+
+        scenario.awaitLeader("oms-1");
+        assertThat(isReplaying(replaying)).isTrue();
+        assertThat(wasElected(replaying)).as("it was elected").isFalse();
+        finish();
+    }
+
     @Test
     void aLeaderThatIsToldToStopBesideAReplayHasNobodyElectedEarly() {
         restartSlowly(false);

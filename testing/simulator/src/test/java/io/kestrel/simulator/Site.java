@@ -73,6 +73,13 @@ final class Site {
         return ClusterConfig.of("site", 1, 1, file.tuning(), nodes);
     }
 
+    /** The same file, with a further node in one of its other groups. */
+    ClusterConfig withNodeAt(ClusterConfig file, String otherGroup, String host) {
+        List<NodeConfig> nodes = new ArrayList<>(file.nodes());
+        nodes.add(node(host.substring(0, 1), otherGroup, host));
+        return ClusterConfig.of("site", 1, 1, file.tuning(), nodes);
+    }
+
     /** Starts the only node of one of the file's other groups. */
     Machine startOnlyNodeOf(String otherGroup, ClusterConfig file) {
         return new Machine(otherGroup + "-a", otherGroup, file).format().start();
