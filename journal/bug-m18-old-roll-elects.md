@@ -102,3 +102,6 @@ After a power cut that destroys a host, every group lacks a member, and each wou
 
 **Tests.** In `MembersTest`: `aSecondChangeWaitsUntil...`, `rebootedMembersOfAnotherGroup...` and `norDoesOneThatNobodyAnswers...`, which was expected to fail. `aWholeVenueThatGoesBackResumes...` states the fault model.
 `OldRollTest` needs a false leader, so its other group now goes back too. `RestorePlanTest.aBusThatHasRebootedAlone...` has the restore.
+
+**A fence is still made again after a change.** The notices hid the planted bug that takes this out, and we first thought it redundant. But a notice goes only to the nodes in the sender's file, while a fence follows the receiver's
+leader to any host. `OldRollTest.soDoesOneWhoseLeaderIsNotInTheSendersFile` stages that, and without the second fence the false leader is never stopped.

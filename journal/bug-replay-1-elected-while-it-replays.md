@@ -23,3 +23,6 @@ A leader that is told to stop beside a replay serves for its 2 s, in case the re
 **Why no test had shown it.** `ReplayTest.whenAllMustReplayNobodyIsElectedUntilItCanServe` has all members replay at one speed, so none is ready while another replays, and nobody stands in.
 
 **Tests.** `ReplayTest.aMemberThatReplaysAndHasTheLongerLog...` saw an election after 0.16 s without the fix, and `aLeaderThatIsToldToStopBesideAReplay...` at once. A planted bug takes the first part out.
+
+**The fix hid an older planted bug,** which lets a member stand while it replays. That member now loses beside one ready voter anyway. The older check still matters beside two, who would elect it.
+Our first scenario let it start a second before them, and caught nothing: its replay slows its loop, so they won the race. `aMemberThatReplaysLeavesTheElectionToAReadyMajority` also cuts the link between them for a second.

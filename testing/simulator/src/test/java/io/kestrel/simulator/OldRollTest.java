@@ -279,7 +279,9 @@ class OldRollTest {
     private void requireRefusalBy(Machine receiver, long fencedTerm) {
         site.await("the founder stops", () -> !founder.leads());
         assertNever("it leads again", founder::leads);
-        assertThat(fencedTerm(receiver)).isEqualTo(fencedTerm).isLessThan(founder.status().term());
+        assertThat(fencedTerm(receiver))
+                .isEqualTo(fencedTerm)
+                .isLessThan(founder.status().term());
         assertThat(founder.status().waitingFor()).contains("two histories");
     }
 

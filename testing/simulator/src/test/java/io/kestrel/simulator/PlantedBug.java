@@ -75,7 +75,7 @@ enum PlantedBug {
             "replication/raft/Candidacy",
             "(standsIn || !isReplaying())",
             "true",
-            () -> new ReplayTest().aMemberThatReplaysLeavesTheElectionToAReadyMajorityThatStartsAfterIt()),
+            () -> new ReplayTest().aMemberThatReplaysLeavesTheElectionToAReadyMajority()),
     DIVERGED_NODE_LEADS(
             "replication/raft/Leader",
             "return agreed && !agreement.isDisputed()",

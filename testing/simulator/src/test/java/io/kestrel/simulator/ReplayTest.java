@@ -262,9 +262,9 @@ class ReplayTest {
         requireOutputRightAfterALateElection();
     }
 
-    /** It has waited longest, and the others would vote for it. */
+    /** Both would vote for it, and for a while they cannot elect each other. */
     @Test
-    void aMemberThatReplaysLeavesTheElectionToAReadyMajorityThatStartsAfterIt() {
+    void aMemberThatReplaysLeavesTheElectionToAReadyMajority() {
         List<SimReplica> ready = scenario.peersOf(replaying);
         ready.forEach(scenario::snapshot);
         scenario.exchange.await(
@@ -274,8 +274,12 @@ class ReplayTest {
                                 == scenario.statusOf(replaying).lastIndex()));
         ready.forEach(replica -> replica.host().crash());
         restartSlowly(false);
-
+        scenario.world.network().cut(List.of(leader.host()), List.of(current.host()));
+        scenario.world.network().cut(List.of(current.host()), List.of(leader.host()));
         ready.forEach(replica -> replica.host().start());
+        scenario.waitSeconds(1);
+
+        scenario.world.network().mendAll();
 
         scenario.awaitLeader("oms-1");
         assertThat(isReplaying(replaying)).isTrue();
