@@ -45,11 +45,22 @@ class FixFramerTest {
             strings = {
                 "8=FIX.4.2|9=5|35=0|10=161|",
                 "8=FIXT.1.1|9=0005|35=0|10=241|",
-                "8=FIX.4.4|9=45|35=3|354=26|355=" + GOOD + "|x|10=000|"
+                "8=FIX.4.4|9=45|35=3|354=26|355=" + GOOD + "|x|10=000|",
+                "8=FIX.4.4|9=52|35=3|354=35|355=x|10=000|" + GOOD + "|10=000|"
             })
     void theseAreMessages(String message) {
         for (int readBytes = 1; readBytes < 90; readBytes++) {
             assertThat(cut(message, readBytes)).containsExactly(message);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 44, 46})
+    void aGarbledMessageWithADataFieldEndsTheConnectionBeforeWhatItQuotesIsTaken(int bodyLength) {
+        String stream = "8=FIX.4.4|9=" + bodyLength + "|35=3|354=26|355=" + GOOD + "|x|10=000|" + GOOD;
+        for (int readBytes = 1; readBytes < 90; readBytes++) {
+            int each = readBytes;
+            assertThatThrownBy(() -> cut(stream, each)).rootCause().hasMessageContaining("has a data field");
         }
     }
 
