@@ -512,7 +512,7 @@ Another model found that a98d6733 had deleted one case of `WaitsTest`, and dropp
 
 ## Changed for 0.7.0
 
-A model that wrote none of them read every change to an existing test, checker, planted bug or audit file, from ed4e304c through **cd04df86**.
+A model that wrote none of them read every change to an existing test, checker, planted bug or audit file, from ed4e304c through **93ff2ddf**.
 It found none that hides a fault. Verdicts are from reading unless a run is named. No other model has checked its own changes, which only add demands.
 
 ### Loosened, and restored
@@ -552,6 +552,7 @@ It found none that hides a fault. Verdicts are from reading unless a run is name
 | --- | --- |
 | `SilentGroupTest` | Changed after it failed, and the test was wrong. The wait only finds the moment for the fault, and checks every 10 ms could miss each look. It now has 1 s, not 20 s. The faults, the 16 s and the assertions are the same |
 | `OldRollTest` | Matching now remembers the roll and would prevent the false leader, so its disk goes back too. The assertions and all nine planted bugs stay |
+| `PlantedBug`, two cases | They were pointed at new cases of `OldRollTest` and `ReplayTest`, since a second guard now covers the old steps. The old tests stay, with the same assertions |
 | `FlippedBitTest` (S15) | Stricter: one alarm that names the memory, then the stop, and unchanged balances |
 | `SitesTest` | The same cuts and sums. It must leave out the second copy, or the cuts would be mended |
 | `RecordGapsTest` | The old steps' answer was skew-2's guess. A new case demands the refusal there |
@@ -572,3 +573,5 @@ Their authors had not seen these fail. Each bug was one edit, compiled apart and
 | `KeptLog` | The synced index is not written; a restart or an append lowers it; an unknown extent counts as whole | 4 of 4, by `KeptLogTest` |
 | `RemoteClock` | No drift; a clock that stood still is not read afresh | 2 of 2, by `RemoteClockTest` |
 | `CutoffPlanner` | Groups need not be at rest; several count as one; a change counts without its trade; another history counts; a later opening is ignored; rows behind the stated end are ignored; a group that is behind the backup is believed | **5 of 7**, by `CutoffPlannerTest`. The last two passed. The very last also passed `RecoveredDaysTest`: the comparison that follows mostly implies that check |
+| `CountedRecord` | Unknown ranges count; rows inside an old restore's gap are ignored; a block runs on past the cutoff; rows that end before the cutoff lack nothing | **2 of 4**, by `LostRowsTest` and `RecoveredDaysTest`. The new `CountedRecordTest` catches the last two |
+| `DeadlineClock` | A new leader goes on from the logged tick; the first tick after an upgrade ignores how far matching's date is ahead | **1 of 2**, by `TickTest`. The second also passed `DeadlinePropertyTest`, and has no test of its own |
