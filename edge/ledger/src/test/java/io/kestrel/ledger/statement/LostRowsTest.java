@@ -197,8 +197,7 @@ class LostRowsTest {
         nextDay();
 
         List<DailyStatement.Line> again = statement(whole(), MONDAY);
-        KnownBug.expectFailure(
-                "slow-1", "reference=k1", () -> assertThat(again).isEqualTo(monday));
+        KnownBug.expectFailure("slow-1", "reference=k1", () -> assertThat(again).isEqualTo(monday));
     }
 
     @Test
