@@ -25,4 +25,6 @@ the missing guard shows that a registration comes from 0.3.0.
 
 **What went.** The second ways of `Broadcast`, `GroupListings`, `Newcomers`, `GroupClaims`, `OmsClient`, `KeyClaim`, `GuestCommits`, `RollSurvey`, `RecordedRequests` and `OwnKeys`. The state machines keep rules 1 to 5, since old logs must replay.
 
+**A guard that was dropped by mistake.** `add-feed` and `rotate secret add` had refused beside 0.4.0 through the check of the rules. A model that read the changed tests noticed, and they now refuse by the nodes' status.
+
 **A gain that was not planned.** A forced admission under rules 5 could not log a broker's claim ([attic-7](bug-attic-7-younger-group-lacks-a-claim.md)). Now rules 6 always start first.

@@ -527,7 +527,7 @@ It found none that hides a fault. Verdicts are from reading unless a run is name
 | Test | Verdict |
 | --- | --- |
 | The upgrade tests | 0.6.0 is the previous release, and nodes of 0.5.0 must be refused. Demands on a group that serves under rules 4 or 5 are gone, with one planted bug. `OldReleaseRefusedTest` tries no command of 0.5.0 |
-| `UpgradeFrom040Test`, `UpgradeGateTest` | `add-feed` and `rotate secret add` are no longer refused beside 0.4.0. The guard was deleted, and nothing tests what they do there |
+| `UpgradeFrom040Test`, `UpgradeGateTest` | `add-feed` and `rotate secret add` were no longer refused beside 0.4.0. The guard had been deleted. **Restored**, with its two assertions |
 | `PreviousReleaseTest`, its twin on Kafka, `RollingUpgradeTest` | Order management's rules now wait for matching, so matching goes first. `UpgradeGateTest.orderManagementWaitsForMatching` has the other order |
 | `MembersTest` (M18), `KafkaLostOffsetsTest` (K19) | **Reversed.** Each expected failure now demands the old behaviour, which the fault model names. Neither case was fixed |
 | `DailyStatementTest` (D2) | **Reversed.** A day that was closed in advance stays as it is, and the entry must be on a later day. `DisputedDateTest` shows that a jump closes none. `DatePropertyTest` allows ten minutes for each reboot of a whole group, as the guarantees say |

@@ -21,7 +21,9 @@ class UpgradeFrom040Test {
         try (TestCluster local = new TestCluster(dir)) {
             Upgrades.create(old, local, "");
             Path oldAdmin = local.keyFile("admin anna");
+            local.run("add-feed").failedWith(1, Link.UPGRADE_STEP);
             local.run("add-group oms").failedWith(1, Link.UPGRADE_STEP);
+            local.run("rotate secret add").failedWith(1, Link.UPGRADE_STEP);
             old.ok(local, "down");
             local.ok("up");
             try (OpenEndedLoad load = new OpenEndedLoad(local, 2_000)) {

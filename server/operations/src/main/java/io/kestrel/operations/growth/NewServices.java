@@ -30,6 +30,7 @@ public final class NewServices {
     public static NodeConfig add(Cluster cluster, String group, @Nullable String host, int firstPort)
             throws IOException {
         ClusterConfig config = cluster.config();
+        cluster.status().requireNoOldReleaseBeside(List.of());
         NodeConfig model = config.nodes().stream()
                 .filter(node -> node.group().equals(NodeConfig.GATEWAY))
                 .findFirst()

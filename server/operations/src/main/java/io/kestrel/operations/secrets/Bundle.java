@@ -46,6 +46,9 @@ public final class Bundle {
         OwnKeys own = secrets.ownKeys();
         for (NodeConfig node : nodes) {
             if (!node.needsSecret() && (serial.isPresent() || !own.has(node))) {
+                if (!own.areInUse()) {
+                    cluster.status().requireNoOldReleaseBeside(List.of());
+                }
                 own.replace(node, serial.orElse(1));
             }
         }
