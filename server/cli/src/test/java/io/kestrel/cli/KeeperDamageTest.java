@@ -11,7 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,7 +32,7 @@ class KeeperDamageTest {
             SitesTest.createWithTwoGroupsOfEachKind(local);
             local.ok("up");
             local.ok(Tapes.load(dir, 20_000, 1));
-            payOutAndStop(local, local::ok);
+            payOutAndStop(local, local::run);
             List<Path> firsts = filesOf(local).stream()
                     .filter(path -> path.toString().matches(".*/copy-\\d+/(?!second/).*"))
                     .toList();
@@ -55,7 +55,7 @@ class KeeperDamageTest {
     @Test
     void theKeeperFetchesAgainWhatBothCopiesHaveLost() throws IOException {
         try (TestCluster local = new TestCluster(dir).up("--replicas 1 --standby")) {
-            payOutAndStop(local, local::ok);
+            payOutAndStop(local, local::run);
             damageThePayout(local, 2);
             local.run(PROMOTE).failedWith(1, "the log of oms-1 is damaged");
 
@@ -71,7 +71,7 @@ class KeeperDamageTest {
     @Test
     void withNeitherAPromotionWaitsUntilThatLossIsAccepted() throws IOException {
         try (TestCluster local = new TestCluster(dir).up("--replicas 1 --standby")) {
-            payOutAndStop(local, local::ok);
+            payOutAndStop(local, local::run);
             damageThePayout(local, 2);
             // This cuts the damage off.
             local.ok("start keeper-standby");
@@ -102,7 +102,7 @@ class KeeperDamageTest {
             for (String command : List.of("add-site standby", "down", "up")) {
                 old.ok(local, command);
             }
-            payOutAndStop(local, command -> old.ok(local, command));
+            payOutAndStop(local, command -> old.run(local, command));
             damageThePayout(local, 1);
             local.run(PROMOTE).failedWith(1, "the log of oms-1 is damaged");
 
@@ -114,18 +114,25 @@ class KeeperDamageTest {
         }
     }
 
-    private static void payOutAndStop(TestCluster local, Consumer<String> commands) throws IOException {
-        commands.accept("add-accounts --from 21 --to 21");
-        commands.accept("deposit --account 21 --asset 0 --amount 100 --id in");
+    private static void payOutAndStop(TestCluster local, Function<String, Run> commands) throws IOException {
+        commands.apply("add-accounts --from 21 --to 21").lines();
+        commands.apply("deposit --account 21 --asset 0 --amount 100 --id in").lines();
         NodeConfig ledger = local.process("ledger-standby-1").node();
         // So the payout is in a later piece of the log.
-        awaitTheStandby(local);
+        assertThat(Await.until(
+                        TestCluster.PATIENCE,
+                        () -> commands.apply("status")
+                                .out()
+                                .lines()
+                                .anyMatch(line -> line.endsWith("could be promoted"))))
+                .isTrue();
         assertThat(Await.until(
                         TestCluster.PATIENCE,
                         () -> KeeperFaultsTest.number(ledger, "SELECT COUNT(*) FROM changes WHERE name = 'in'") == 1))
                 .isTrue();
-        commands.accept("withdraw --account 21 --asset 0 --amount 30 --id " + PAYOUT);
-        commands.accept("down");
+        commands.apply("withdraw --account 21 --asset 0 --amount 30 --id " + PAYOUT)
+                .lines();
+        commands.apply("down").lines();
     }
 
     private static void awaitTheStandby(TestCluster local) throws IOException {
