@@ -108,6 +108,10 @@ public final class CutoffPlanner {
         if (lastId == null || lastId < savedId(stream)) {
             return false;
         }
+        // It may be an old copy, and ledgers that have lost their rows cannot show that. On Kafka a jump is posted late.
+        if (rows.lastId(stream) < lastId && !Generations.isStart(lastId)) {
+            return false;
+        }
         // A group that was added after a lossless restore is in another range of IDs than the first.
         boolean isYounger = savedId(stream) == 0 && Streams.source(stream) > 1;
         long afterId = Math.max(firstId(stream), isYounger ? startOf(lastId) : 0);

@@ -56,6 +56,25 @@ class CutoffPlannerTest {
     }
 
     @Test
+    void norIfRowsFollowAHoleAtItsEnd() {
+        Block all = rows.getOrDefault(TRADES, List.of()).get(0);
+        rows.put(TRADES, List.of(Blocks.slice(all, 0, 5), Blocks.slice(all, 6, 7)));
+
+        assertThat(hidden(plan(Map.of(CHANGES, 5L, TRADES, 5L), true)))
+                .containsExactly(unknown(CHANGES, 4), unknown(TRADES, 4));
+    }
+
+    @Test
+    void anEndAtTheBackupIsProvedOnlyByLedgersThatReachIt() {
+        Map<String, Long> ends = Map.of(CHANGES, 2L, TRADES, 2L);
+        rows.replaceAll((stream, blocks) -> List.of(Blocks.slice(blocks.get(0), 0, 2)));
+        assertThat(hidden(plan(ends, true))).hasSize(2).allMatch(range -> range.kind() == Kind.EMPTY);
+
+        rows.clear();
+        assertThat(hidden(plan(ends, true))).containsExactly(unknown(CHANGES, 2), unknown(TRADES, 2));
+    }
+
+    @Test
     void nothingCountsBehindAHoleNorAnyChangeThatFollowsATradeInIt() {
         Block all = rows.getOrDefault(TRADES, List.of()).get(0);
         rows.put(TRADES, List.of(Blocks.slice(all, 0, 5), Blocks.slice(all, 6, 7)));
