@@ -19,6 +19,7 @@ final class MakerFills {
 
     private final RecordSource record;
     private final Outline makers;
+    private final Outline firstGroup;
     private final List<Source> all = new ArrayList<>();
 
     /** Those that have a head, in the order of its result. */
@@ -62,6 +63,7 @@ final class MakerFills {
         this.record = record;
         this.matchingGroup = matchingGroup;
         this.makers = makers;
+        firstGroup = groups.get(0);
         ownTrades = new Messages(record, Streams.trades(makers.group), from.tradeId());
         for (Outline takers : groups) {
             if (takers.group != makers.group) {
@@ -87,7 +89,7 @@ final class MakerFills {
     /** Whether no fill up to this result can still be posted. Ask when none before it is left. */
     boolean isCompleteThrough(long resultId) {
         for (Source source : all) {
-            if (source.resultId < resultId && !source.takers.hasPassed(matchingGroup, resultId, source.trades.id())) {
+            if (source.resultId < resultId && !source.takers.hasPassed(matchingGroup, resultId, source.trades.id(), firstGroup)) {
                 return false;
             }
         }

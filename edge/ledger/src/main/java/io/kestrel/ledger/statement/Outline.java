@@ -136,8 +136,13 @@ final class Outline {
                 && range.afterId() < (range.stream().equals(Streams.changes(group)) ? lastChangeId : reachedTradeId);
     }
 
+    /** Whether a restore has jumped beyond a result. Ask the first group: one that is added after a lossless restore has higher IDs, with no jump of the results. */
+    boolean hasJumpedOver(long resultId) {
+        return !periods.isEmpty() && Generations.of(resultId) < periods.get(periods.size() - 1).generation;
+    }
+
     /** Whether the changes say that the group has passed a result, with no trade beyond this ID before it. */
-    boolean hasPassed(int matchingGroup, long resultId, long tradeId) {
+    boolean hasPassed(int matchingGroup, long resultId, long tradeId, Outline firstGroup) {
         Period last = periods.isEmpty() ? null : periods.get(periods.size() - 1);
         return last != null
                 && tradeId >= namedTradeId
@@ -145,7 +150,7 @@ final class Outline {
                                 <= Math.max(
                                         settled.getOrDefault((long) matchingGroup, 0L),
                                         last.includedThrough(matchingGroup))
-                        || Generations.of(resultId) < last.generation);
+                        || (hasJumpedOver(resultId) && firstGroup.hasJumpedOver(resultId)));
     }
 
     /** Empty if a gap in the group's trades has none that count. */

@@ -307,7 +307,7 @@ final class Replay {
     boolean hasPassed(long matchingGroup, long resultId) {
         return settled.containsKey(matchingGroup)
                 ? resultId <= settled.get(matchingGroup)
-                : accounts != null && Generations.of(resultId) < accounts.period.generation;
+                : accounts != null && Generations.of(resultId) < accounts.period.generation && groups.get(0).hasJumpedOver(resultId);
     }
 
     /**
@@ -419,10 +419,13 @@ final class Replay {
 
     private void endOpening(PeriodAccounts opened) {
         long differences = visitor.comparesOpenings() ? opened.enterOpening(accounts) : 0;
+        // A survivor that had not seen a restore's opening writes that one again, in place of its own.
+        boolean mayGoBack = opened.period.kind == Movement.Kind.FORCED_ADMISSION
+                || (accounts != null && accounts.period.generation == opened.period.generation);
         accounts = opened;
         opening = null;
         settled.entrySet().removeIf(last -> Generations.of(last.getValue()) < opened.period.generation);
-        if (opened.period.kind == Movement.Kind.FORCED_ADMISSION) {
+        if (mayGoBack) {
             goBackTo(opened.period);
         }
         opened.period.included.forEach(this::pass);
@@ -434,7 +437,7 @@ final class Replay {
         settled.clear();
         makerFills = MakerFills.of(record, groups, outline, Place.START);
         for (MakerFills fills : makerFills) {
-            fills.dropWhile(fill -> period.follows(fill) || Generations.of(fill.resultId) < period.generation);
+            fills.dropWhile(fill -> period.follows(fill) || fill.generation < period.generation);
         }
     }
 

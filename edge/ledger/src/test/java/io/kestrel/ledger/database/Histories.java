@@ -28,12 +28,16 @@ public final class Histories {
     }
 
     public static Block trades(List<Trade> trades) {
+        return trades(Position.START, trades);
+    }
+
+    public static Block trades(Position after, List<Trade> trades) {
         var out = new Writer();
         for (Trade trade : trades) {
             trade.write(out.beginMessage());
             out.endMessage();
         }
-        return Block.of(Position.START, trades.size(), out.view());
+        return Block.of(after, trades.size(), out.view());
     }
 
     /** A ledger that holds one block of each stream. */

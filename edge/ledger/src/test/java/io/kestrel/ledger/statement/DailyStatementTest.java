@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,6 +57,7 @@ class DailyStatementTest {
     private long nowMs = NOON + 1_000 * DAY_MS;
     private int groups = 2;
     private long lostTrades;
+    private Position secondGroupsStart = Position.START;
     private String shortfall = "";
 
     @TempDir
@@ -132,8 +134,10 @@ class DailyStatementTest {
                 .containsExactly(new RecordedBalances.Correction(1, Instant.ofEpochMilli(NOON + 2), "restore", 2));
     }
 
-    @Test
-    void aMakersFillThatAForcedAdmissionLostIsEnteredAgain() {
+    /** A survivor that had not seen a restore's opening writes that one again. */
+    @ParameterizedTest
+    @EnumSource(names = {"FORCED_ADMISSION", "RESTORE"})
+    void aMakersFillThatAForcedAdmissionLostIsEnteredAgain(Change.Cause cause) {
         open(1, NOON, Change.Cause.START, 0, new Change.OpeningBalance(1, USD, 1_000_000));
         open(2, NOON, Change.Cause.START, 0, new Change.OpeningBalance(2, ETH, 50_000));
         mark(1, NOON, new Change.MarksBegin());
@@ -143,7 +147,7 @@ class DailyStatementTest {
         open(
                 1,
                 NOON + 4,
-                Change.Cause.FORCED_ADMISSION,
+                cause,
                 1,
                 new Change.OpeningBalance(1, USD, 700_000),
                 new Change.OpeningBalance(1, ETH, 10_000));
@@ -153,10 +157,34 @@ class DailyStatementTest {
         assertThat(monday())
                 .containsSubsequence(
                         "1 USD buy 1-1-2 ETH-USD 3000 1.0000 72 -3000.00 4000.00",
-                        "1 USD forced_admission 3000.00 7000.00",
+                        "1 USD " + cause.name().toLowerCase(Locale.ROOT) + " 3000.00 7000.00",
                         "1 USD buy 1-1-2 ETH-USD 3000 1.0000 72 -3000.00 4000.00",
                         "1 USD closing 4000.00",
                         "1 ETH closing 2.0000");
+    }
+
+    @Test
+    void aMakerWaitsForTheTradesOfAGroupThatWasAddedAfterALosslessRestore() {
+        addSecondGroupAfterALosslessRestore();
+        mark(1, NOON + 2, new Change.Settled(1, 1));
+        transfer(NOON + 3, "in", 100);
+        nowMs = NOON + 4;
+        assertThat(monday()).noneMatch(line -> line.contains("deposit"));
+
+        trade(2, NOON + 1, 1, 10_000);
+        close(NOON + 4);
+        assertThat(monday()).contains("1 USD deposit in 1.00 7001.00");
+    }
+
+    @Test
+    void suchAGroupsMakersKeepTheirFillsAfterAForcedAdmission() {
+        addSecondGroupAfterALosslessRestore();
+        open(2, NOON + 1, Change.Cause.FORCED_ADMISSION, 0, new Change.OpeningBalance(2, ETH, 50_000));
+        mark(2, NOON + 1, new Change.MarksBegin());
+        trade(1, NOON + 2, 1, 10_000);
+        close(NOON + DAY_MS);
+
+        assertThat(statement(MONDAY, ZoneOffset.UTC, 2)).contains("2 ETH closing 4.0000");
     }
 
     @Test
@@ -714,6 +742,19 @@ class DailyStatementTest {
                 new Change.OpeningBalance(2, ETH, 50_000));
     }
 
+    /** Its own IDs are then of the second generation, and those of the results are not. */
+    private void addSecondGroupAfterALosslessRestore() {
+        secondGroupsStart = Generations.founding(2);
+        open(1, NOON, Change.Cause.START, 0, new Change.OpeningBalance(1, USD, 1_000_000));
+        open(2, NOON, Change.Cause.START, 0, new Change.OpeningBalance(2, ETH, 50_000));
+        mark(1, NOON, new Change.MarksBegin());
+        mark(2, NOON, new Change.MarksBegin());
+    }
+
+    private long lastTradeId(int group) {
+        return (group == 2 ? secondGroupsStart.id() : 0) + trades.get(group - 1).size();
+    }
+
     /** Every group has settled every trade, and takes up the third rules if it has not. */
     private void close(long timeMs) {
         close(timeMs, Change.Basis.READER);
@@ -738,7 +779,7 @@ class DailyStatementTest {
     private void mark(int group, long timeMs, Change.Mark mark) {
         changes.get(group - 1)
                 .add(new Change(
-                        timeMs, trades.get(group - 1).size(), 0, new Change.Operated("oms", ""), List.of(mark)));
+                        timeMs, lastTradeId(group), 0, new Change.Operated("oms", ""), List.of(mark)));
     }
 
     private void transfer(long timeMs, String key, long cents) {
@@ -757,14 +798,14 @@ class DailyStatementTest {
     }
 
     private void change(int group, long timeMs, Change.Event event) {
-        changes.get(group - 1).add(new Change(timeMs, trades.get(group - 1).size(), 0, event));
+        changes.get(group - 1).add(new Change(timeMs, lastTradeId(group), 0, event));
     }
 
     /** Account 1 buys from account 2 at 3,000. */
     private void trade(int group, long timeMs, long resultId, long lots) {
         var trade = new Trade();
         trade.timeMs = timeMs;
-        trade.generation = 1;
+        trade.generation = Generations.of(secondGroupsStart.id());
         trade.matchingGroup = 1;
         trade.resultId = resultId;
         trade.instrument = 5;
@@ -779,12 +820,17 @@ class DailyStatementTest {
     private RecordSource source() {
         RecordSource whole = Histories.sourceOf(Map.of(
                 "changes-1", Histories.changes(changes.get(0)),
-                "changes-2", Histories.changes(changes.get(1)),
+                "changes-2", Histories.changes(secondGroupsStart, changes.get(1)),
                 "trades-1", Histories.trades(trades.get(0)),
-                "trades-2", Histories.trades(trades.get(1))));
-        return (stream, afterId) -> stream.equals("trades-1") && afterId < lostTrades
-                ? new Piece.Missing(new Gap(Position.START, new Position(lostTrades, 0), Gap.Cause.LOST))
-                : whole.read(stream, afterId);
+                "trades-2", Histories.trades(secondGroupsStart, trades.get(1))));
+        return (stream, afterId) -> {
+            if (stream.endsWith("-2") && afterId < secondGroupsStart.id()) {
+                return new Piece.Missing(new Gap(Position.START, secondGroupsStart, Gap.Cause.JUMP));
+            }
+            return stream.equals("trades-1") && afterId < lostTrades
+                    ? new Piece.Missing(new Gap(Position.START, new Position(lostTrades, 0), Gap.Cause.LOST))
+                    : whole.read(stream, afterId);
+        };
     }
 
     private List<String> monday() {
