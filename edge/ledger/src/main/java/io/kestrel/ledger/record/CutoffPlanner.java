@@ -108,7 +108,8 @@ public final class CutoffPlanner {
         if (lastId == null || lastId < savedId(stream)) {
             return false;
         }
-        // It may be an old copy, and ledgers that have lost their rows cannot show that. On Kafka a jump is posted late.
+        // It may be an old copy, and ledgers that have lost their rows cannot show that. On Kafka a jump is posted
+        // late.
         if (rows.lastId(stream) < lastId && !Generations.isStart(lastId)) {
             return false;
         }

@@ -89,7 +89,8 @@ final class MakerFills {
     /** Whether no fill up to this result can still be posted. Ask when none before it is left. */
     boolean isCompleteThrough(long resultId) {
         for (Source source : all) {
-            if (source.resultId < resultId && !source.takers.hasPassed(matchingGroup, resultId, source.trades.id(), firstGroup)) {
+            if (source.resultId < resultId
+                    && !source.takers.hasPassed(matchingGroup, resultId, source.trades.id(), firstGroup)) {
                 return false;
             }
         }

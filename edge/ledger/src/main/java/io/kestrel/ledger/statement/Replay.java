@@ -307,7 +307,9 @@ final class Replay {
     boolean hasPassed(long matchingGroup, long resultId) {
         return settled.containsKey(matchingGroup)
                 ? resultId <= settled.get(matchingGroup)
-                : accounts != null && Generations.of(resultId) < accounts.period.generation && groups.get(0).hasJumpedOver(resultId);
+                : accounts != null
+                        && Generations.of(resultId) < accounts.period.generation
+                        && groups.get(0).hasJumpedOver(resultId);
     }
 
     /**

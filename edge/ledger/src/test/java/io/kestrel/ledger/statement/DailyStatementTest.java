@@ -778,8 +778,7 @@ class DailyStatementTest {
 
     private void mark(int group, long timeMs, Change.Mark mark) {
         changes.get(group - 1)
-                .add(new Change(
-                        timeMs, lastTradeId(group), 0, new Change.Operated("oms", ""), List.of(mark)));
+                .add(new Change(timeMs, lastTradeId(group), 0, new Change.Operated("oms", ""), List.of(mark)));
     }
 
     private void transfer(long timeMs, String key, long cents) {
