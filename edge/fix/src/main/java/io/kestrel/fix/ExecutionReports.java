@@ -290,6 +290,7 @@ record ExecutionReports(Tickets tickets, Replies replies) {
         if (cause != null) {
             execution.setString(ClOrdID.FIELD, cause.clOrdId);
             execution.setString(OrigClOrdID.FIELD, cause.origClOrdId);
+            execution.routedBy(cause.route);
         }
         return execution;
     }

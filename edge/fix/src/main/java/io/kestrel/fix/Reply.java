@@ -35,6 +35,7 @@ final class Reply {
 
     private int count;
     private String groups = "";
+    private String route = "";
 
     private record Numbered(String prefix, long number) {}
 
@@ -107,6 +108,12 @@ final class Reply {
         }
     }
 
+    /** See {@link Route}. */
+    Reply routedBy(String headerFields) {
+        route = headerFields;
+        return this;
+    }
+
     /** Each entry is its {@link #field}s, in the group's order. */
     void addGroup(int countTag, String... entries) {
         groups += field(countTag, entries.length) + String.join("", entries);
@@ -123,7 +130,7 @@ final class Reply {
                 .number(sequence)
                 .add(END)
                 .add(sender);
-        writeBody(text.field(SendingTime.FIELD, Timestamps.text(nowMs)).add(target));
+        writeBody(text.field(SendingTime.FIELD, Timestamps.text(nowMs)).add(target).add(route));
         int end = text.end;
         int start = body - 1 - AsciiEncoding.digitCount(end - body) - START.length();
         text.end = start;
