@@ -30,3 +30,5 @@ The last but one would have disconnected, at once, every firm whose clock shows 
 **Left.** A data field that holds two whole FIX messages, and is split between reads behind the second's start, is taken for garbled.
 
 **Tests.** `SessionCasesTest`, `DropCopyCasesTest`, `FixFramerTest`, `ExpireTimeTest`, and `EngineTest.aMessageInALeapSecondIsTaken`.
+
+Third-party routing was begun in d5498ade, and reverted unfinished. It lacks three calls in `Replies`: `.routedBy(order.route)` in `execution`, and `.routedBy(request.route)` in `cancelReject` and `massCancelReport`.

@@ -290,7 +290,6 @@ record ExecutionReports(Tickets tickets, Replies replies) {
         if (cause != null) {
             execution.setString(ClOrdID.FIELD, cause.clOrdId);
             execution.setString(OrigClOrdID.FIELD, cause.origClOrdId);
-            execution.routedBy(cause.route);
         }
         return execution;
     }

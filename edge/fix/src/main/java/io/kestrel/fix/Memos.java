@@ -67,9 +67,6 @@ final class Memos {
                 .varint(sequence);
         memo.varint(ticket.generation).u8(ticket.market ? 1 : 0);
         TEXT.write(ticket.account, TEXT.write(ticket.origClOrdId, memo));
-        if (!ticket.route.isEmpty()) {
-            TEXT.write(ticket.route, memo);
-        }
         if (ticket.clOrdId.length() + memo.length() > Addendum.MAX_BYTES) {
             return false;
         }
@@ -93,7 +90,6 @@ final class Memos {
         ticket.market = rest.u8() != 0;
         ticket.origClOrdId = TEXT.read(rest);
         ticket.account = TEXT.read(rest);
-        ticket.route = rest.remaining() > 0 ? TEXT.read(rest) : "";
         Ticket order = tickets.unfinished(request.target);
         if (request.action == Action.NEW) {
             ticket.enter(null);

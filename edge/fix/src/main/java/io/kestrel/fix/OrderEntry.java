@@ -49,10 +49,8 @@ final class OrderEntry {
     private final Consumer<Reply> answers;
     private long lastRequest;
     private Deadline deadline = Deadline.NONE;
-    /** Those of the present message. */
+    /** That of the present message. */
     private int sequence;
-
-    private String route = "";
 
     OrderEntry(
             Tickets tickets,
@@ -66,7 +64,7 @@ final class OrderEntry {
         this.replies = replies;
         this.lastRequest = lastRequest;
         this.requests = requests;
-        this.answers = answer -> answers.accept(answer.routedBy(route));
+        this.answers = answers;
     }
 
     long lastRequest() {
@@ -80,9 +78,10 @@ final class OrderEntry {
 
     void onMessage(Inbound message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
         for (int field : REPEATED_FIELDS) {
-            requireShort(message, field);
+            if (message.length(field) > MAX_ID_CHARS) {
+                throw new IncorrectTagValue(field, "", "the value has over " + MAX_ID_CHARS + " characters");
+            }
         }
-        route = Route.backTo(message);
         sequence = message.isSetField(MsgSeqNum.FIELD) ? message.getInt(MsgSeqNum.FIELD) : 0;
         switch (message.getString(MsgType.FIELD)) {
             case MsgType.ORDER_SINGLE -> onNew(message);
@@ -91,12 +90,6 @@ final class OrderEntry {
             case MsgType.ORDER_MASS_CANCEL_REQUEST -> onMassCancel(message);
             case MsgType.ORDER_STATUS_REQUEST -> answers.accept(status(message));
             default -> throw new UnsupportedMessageType();
-        }
-    }
-
-    static void requireShort(Inbound message, int field) throws IncorrectTagValue {
-        if (message.length(field) > MAX_ID_CHARS) {
-            throw new IncorrectTagValue(field, "", "the value has over " + MAX_ID_CHARS + " characters");
         }
     }
 
@@ -365,7 +358,6 @@ final class OrderEntry {
         request.deadlineMs = deadline.timeMs();
         Ticket ticket = new Ticket(request, message.getString(ClOrdID.FIELD));
         ticket.deadline = deadline;
-        ticket.route = route;
         ticket.generation = replies.generation();
         ticket.account = message.getOptionalString(Account.FIELD).orElse("");
         return ticket;

@@ -35,7 +35,6 @@ final class Reply {
 
     private int count;
     private String groups = "";
-    private String route = "";
 
     private record Numbered(String prefix, long number) {}
 
@@ -108,12 +107,6 @@ final class Reply {
         }
     }
 
-    /** See {@link Route}. */
-    Reply routedBy(String headerFields) {
-        route = headerFields;
-        return this;
-    }
-
     /** Each entry is its {@link #field}s, in the group's order. */
     void addGroup(int countTag, String... entries) {
         groups += field(countTag, entries.length) + String.join("", entries);
@@ -130,7 +123,7 @@ final class Reply {
                 .number(sequence)
                 .add(END)
                 .add(sender);
-        writeBody(text.field(SendingTime.FIELD, Timestamps.text(nowMs)).add(target).add(route));
+        writeBody(text.field(SendingTime.FIELD, Timestamps.text(nowMs)).add(target));
         int end = text.end;
         int start = body - 1 - AsciiEncoding.digitCount(end - body) - START.length();
         text.end = start;

@@ -43,9 +43,6 @@ final class Ticket {
     /** The Account field of the request, or of the order's latest replace that had one; or empty. */
     String account = "";
 
-    /** The {@link Route} of its reports. */
-    String route = "";
-
     /** Made by 0.1.0, whose OrderIDs were bare request numbers. They stay as they were published. */
     boolean bareId;
 
@@ -187,7 +184,7 @@ final class Ticket {
 
     /** At least the length of {@link #encode}, unless its amounts are huge. */
     int likelyBytes() {
-        return 64 + 2 * (clOrdId.length() + origClOrdId.length() + liveClOrdId.length() + account.length() + route.length());
+        return 64 + 2 * (clOrdId.length() + origClOrdId.length() + liveClOrdId.length() + account.length());
     }
 
     byte[] encode() {
@@ -215,15 +212,11 @@ final class Ticket {
             TEXT.write(carriedCost.toString(), out);
         }
         TEXT.write(account, out).varint(generation).varint(sequence);
-        if (!targetClOrdId.isEmpty() || mayBeEntered || !route.isEmpty()) {
+        if (!targetClOrdId.isEmpty() || mayBeEntered) {
             TEXT.write(targetClOrdId, out);
         }
-        if (mayBeEntered || !route.isEmpty()) {
+        if (mayBeEntered) {
             out.varint(deadline.timeMs()).varint(deadline.timeMs() - deadline.sinceMs());
-        }
-        if (!route.isEmpty()) {
-            // 0.6.0 has a number here.
-            TEXT.write(route, out.varint(0));
         }
         return Pages.toArray(out.view());
     }
@@ -262,8 +255,6 @@ final class Ticket {
             // 0.5.0's end here.
             long sinceMs = in.remaining() > 0 ? timeMs - in.varint() : 0;
             ticket.deadline = new Deadline(timeMs, sinceMs);
-            in.addedVarint();
-            ticket.route = in.remaining() > 0 ? TEXT.read(in) : "";
         }
         return ticket;
     }
