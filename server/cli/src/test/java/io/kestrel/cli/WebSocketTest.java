@@ -28,7 +28,7 @@ class WebSocketTest extends SharedVenue {
             json.expect("{'type':'reduced','request':1,'cause':2,'open':'1.5'}");
             json.send("{'type':'get_orders','id':7}")
                     .expect(
-                            "{'type':'orders','id':7,'more':false,'orders':[{'request':1,'symbol':'DEC/USD','side':'buy','price':'10.00','open':'1.5','filled':'0.5','average_price':'9.95'}]}");
+                            "{'type':'orders','id':7,'more':false,'orders':[{'request':1,'symbol':'DEC/USD','side':'buy','price':'10.00','open':'1.5','filled':'0.5','average_price':'9.95','order_type':'limit'}]}");
             assertThat(json.send("{'type':'get_instruments'}")
                             .expect("{'type':'instruments'}")
                             .at("/instruments/4/tick")
