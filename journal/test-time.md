@@ -88,3 +88,17 @@ The default is now six. That run did find things:
 - A FIX connection got no answer for 60 s. Its SequenceReset had made QuickFIX/J count to 2^31 on the loop, which is fixed.
 
 The aim of 15 minutes is missed, and there has been one clean run. The processors were full with six too, so the rest must come from cheaper clusters.
+
+## What each job costs
+
+The runner now samples each job's processes once a second, nodes included. This is one whole run at 5a9d077f, on 32 cores that other work shared, which took 51 minutes.
+
+| Jobs | Seconds in their slots | Processor seconds |
+| --- | --- | --- |
+| 374 of clusters and brokers | 17,779 | 44,126 |
+| The simulator | 2,302 | 8,695 |
+| The other 25, with a lint that stopped early | | 2,266 |
+
+**A wrong guess.** A review had put the time down to a queue for six slots, and expected 20 to 24 minutes from scheduling by cost. But 55,000 processor seconds are 29 minutes of 32 cores, and 0.6.0's
+slightly smaller suite took 32 on a quiet machine. Crowding inflates processor time, by an amount that was not measured, so 29 is not an exact floor. Still, a better order can gain only a few minutes, and it was not built.
+Twenty minutes needs clusters that cost less, or a second machine. The dearest jobs are the upgrades, at 500 to 1,200 processor seconds each, in part because they build old releases. `times.tsv` has that run's figures.
