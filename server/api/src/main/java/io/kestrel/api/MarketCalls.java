@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.Book;
-import io.kestrel.client.KestrelException;
 import io.kestrel.operations.Cluster;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
@@ -148,9 +147,14 @@ final class MarketCalls {
         Instrument instrument = catalogue().instrument(fields.text("symbol"));
         ObjectNode out = about(instrument);
         ArrayNode list = out.putArray("trades");
-        List<Holder> line = holders(catalogue(), current().generations(), instrument);
+        follower.whileCurrent(() -> putLatest(instrument, limit, list));
+        return out;
+    }
+
+    private ArrayNode putLatest(Instrument instrument, int limit, ArrayNode list) {
+        List<Holder> line = holders(catalogue(), history.generations(), instrument);
         for (int holder = line.size() - 1; holder >= 0 && list.size() < limit; holder--) {
-            List<Trade> latest = current().latest(line.get(holder).listing);
+            List<Trade> latest = history.latest(line.get(holder).listing);
             if (!latest.isEmpty()) {
                 requireCertain(line.get(holder), "Ask for at most the " + list.size() + " trades since then");
             }
@@ -158,7 +162,9 @@ final class MarketCalls {
                 put(line.get(holder).instrument, latest.get(at), list.insertObject(0));
             }
         }
-        return out;
+        long fromMs = list.size() < limit ? 0 : list.get(0).get("time").asLong();
+        requireWhole(catalogue(), instrument, new Span(fromMs, Long.MAX_VALUE));
+        return list;
     }
 
     private JsonNode candles(CallFields fields) {
@@ -175,13 +181,20 @@ final class MarketCalls {
         Instrument instrument = catalogue().instrument(fields.text("symbol"));
         ObjectNode out = about(instrument);
         ArrayNode list = out.putArray("candles");
+        var asked = new Span(fromMs, fromMs + limit * lengthMs - 1);
+        follower.whileCurrent(() -> bars(instrument, lengthMs, asked))
+                .forEach((startMs, bar) -> bar.putInto(list.addObject().put("time", startMs)));
+        return out;
+    }
+
+    private Map<Long, Bar> bars(Instrument instrument, long lengthMs, Span asked) {
         var bars = new TreeMap<Long, Bar>();
-        for (Holder holder : holders(catalogue(), current().generations(), instrument)) {
-            candlesOf(holder, lengthMs, fromMs, fromMs + limit * lengthMs)
+        for (Holder holder : holders(catalogue(), history.generations(), instrument)) {
+            candlesOf(holder, lengthMs, asked.firstMs(), asked.lastMs() + 1)
                     .forEach((startMs, candle) -> bars.merge(startMs, Bar.of(holder.instrument, candle), Bar::then));
         }
-        bars.forEach((startMs, bar) -> bar.putInto(list.addObject().put("time", startMs)));
-        return out;
+        requireWhole(catalogue(), instrument, asked);
+        return bars;
     }
 
     private JsonNode tickers(CallFields fields) {
@@ -201,13 +214,17 @@ final class MarketCalls {
         return tickersOf(all.stream().filter(instrument -> !succeeded.contains(instrument)));
     }
 
-    /** The last 24 hours, from a whole minute. */
     private JsonNode tickersOf(Stream<Instrument> instruments) {
+        return follower.whileCurrent(() -> lastDayOf(instruments));
+    }
+
+    /** The last 24 hours, from a whole minute. */
+    private JsonNode lastDayOf(Stream<Instrument> instruments) {
         long nowMs = follower.nowMs();
         long fromMs = nowMs - nowMs % MarketHistory.MINUTE_MS - MarketHistory.DAY_MS;
         long hourMs = fromMs - fromMs % MarketHistory.HOUR_MS + MarketHistory.HOUR_MS;
         Catalogue catalogue = catalogue();
-        List<Integer> generations = current().generations();
+        List<Integer> generations = history.generations();
         ObjectNode out = JsonNodeFactory.instance.objectNode().put("time", nowMs);
         ArrayNode list = out.putArray("tickers");
         instruments.forEach(instrument -> {
@@ -222,13 +239,14 @@ final class MarketCalls {
                             .stream())
                     .reduce(Bar::then)
                     .ifPresent(day -> day.putInto(ticker));
+            requireWhole(catalogue, instrument, new Span(fromMs, Long.MAX_VALUE));
             list.add(ticker);
         });
         return out;
     }
 
     private Map<Long, Candle> candlesOf(Holder holder, long lengthMs, long fromMs, long beforeMs) {
-        NavigableMap<Long, Candle> candles = current().candles(holder.listing, lengthMs, fromMs, beforeMs);
+        NavigableMap<Long, Candle> candles = history.candles(holder.listing, lengthMs, fromMs, beforeMs);
         if (!candles.isEmpty()) {
             requireCertain(holder, "Ask for a span that begins after it");
         }
@@ -271,11 +289,8 @@ final class MarketCalls {
         return backend.get().catalogue.get();
     }
 
-    private MarketHistory current() {
-        String trouble = follower.trouble();
-        if (!trouble.isEmpty()) {
-            throw new KestrelException(trouble);
-        }
-        return history;
+    /** Of every listing that the symbol has had, since one with no trade in the history may have had lost ones. */
+    private void requireWhole(Catalogue catalogue, Instrument latest, Span asked) {
+        catalogue.lineOf(latest).forEach(one -> follower.requireWhole(one.matchingGroup(), asked));
     }
 }

@@ -14,11 +14,13 @@ import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -38,6 +40,8 @@ final class MarketFollower {
     private volatile String cause = "reading the ledgers' trades";
 
     private volatile long latestTradeMs;
+    private final AtomicInteger clearings = new AtomicInteger();
+    private final LossDates lossDates = new LossDates();
 
     MarketFollower(MarketHistory history, Supplier<Undone> restores) {
         this.restores = restores;
@@ -59,6 +63,40 @@ final class MarketFollower {
         return System.nanoTime() - levelNs < STALE_NS ? "" : cause;
     }
 
+    /** An answer from the history. Throws if that was not whole and of the last few seconds throughout. Any thread may ask. */
+    <T> T whileCurrent(Supplier<T> answer) {
+        int before = clearings.get();
+        String trouble = trouble();
+        if (!trouble.isEmpty()) {
+            throw new KestrelException(trouble);
+        }
+        T value = answer.get();
+        if (clearings.get() != before) {
+            throw new KestrelException("reading the ledgers' trades again");
+        }
+        return value;
+    }
+
+    /** Throws if lost rows may be a matching group's trades of that span, or their busts. Ask once those have been read. */
+    void requireWhole(int matchingGroup, Span asked) {
+        for (LostRows lost : history.lost()) {
+            // A bust may be of any earlier trade.
+            Span between = lost.areTrades() ? history.around(lost, matchingGroup) : new Span(0, Long.MAX_VALUE);
+            long lastMs = Math.min(between.lastMs(), lossDates.followedAtMs(lost));
+            // If the clocks went back meanwhile, the trade before bounds nothing from below.
+            Span doubted =
+                    lastMs < between.firstMs() ? new Span(0, between.firstMs()) : new Span(between.firstMs(), lastMs);
+            if (doubted.overlaps(asked)) {
+                throw new Refusal(
+                        409,
+                        "no ledger has " + lost + ", which may be " + (lost.areTrades() ? "trades" : "busts of trades")
+                                + " from " + Instant.ofEpochMilli(doubted.firstMs())
+                                + (lastMs == Long.MAX_VALUE ? " on" : " to " + Instant.ofEpochMilli(doubted.lastMs()))
+                                + ". Ask for other times, or restore the record from a backup that has those rows");
+            }
+        }
+    }
+
     /**
      * Returns whether more is due at once.
      *
@@ -76,15 +114,19 @@ final class MarketFollower {
             Undone undone = restores.get();
             ProvedRecord source = record.get();
             var standing = new StandingTrades(source.endingAsAwaited(Cutoff.STREAM), undone);
-            if (!history.cursor(MARK).equals(standing.mark())) {
-                levelNs = startNs - STALE_NS;
-                history.clear();
+            if (!history.cursor(MARK).equals(standing.mark())
+                    || !history.lost().stream().allMatch(lost -> lost.areStillLostIn(standing.rows))) {
+                startAgain();
                 history.add(MARK, List.of(), standing.mark());
             }
             boolean more = false;
             for (int group = 1; group <= omsGroups; group++) {
                 more |= followTrades(source, standing, group);
                 more |= followBusts(source, standing, group, omsGroups);
+            }
+            for (LostRows lost : history.lost()) {
+                long readId = history.cursor(-Streams.source(lost.stream())).id();
+                lossDates.seek(lost, standing.rows, readId);
             }
             cause = source.lack().isEmpty() ? "reading the ledgers' trades" : source.lack();
             levelNs = more || !source.lack().isEmpty() ? levelNs : startNs;
@@ -93,6 +135,13 @@ final class MarketFollower {
             cause = String.valueOf(e.getMessage());
             return false;
         }
+    }
+
+    private void startAgain() {
+        levelNs = System.nanoTime() - STALE_NS;
+        clearings.incrementAndGet();
+        history.clear();
+        lossDates.clear();
     }
 
     private boolean followTrades(ProvedRecord source, StandingTrades standing, int group) {
@@ -136,16 +185,22 @@ final class MarketFollower {
 
     private void bust(StandingTrades standing, int omsGroups, Trade trade) {
         List<KestrelException> doubts = new ArrayList<>();
+        List<KestrelException> gone = new ArrayList<>();
         Runnable onShortfall = () -> {
             if (!doubts.isEmpty()) {
                 throw doubts.get(0);
+            }
+            if (!gone.isEmpty()) {
+                // The ledgers have lost trades since they were added, so only a new file can note that.
+                startAgain();
+                throw gone.get(0);
             }
         };
         history.bust(trade, onShortfall, (candle, visitor) -> {
             for (int group = 1; group <= omsGroups; group++) {
                 int each = group;
                 long addedId = history.cursor(group).id();
-                new TradeSearch(through(standing.rows, addedId, doubts::add), group, trade.matchingGroup)
+                new TradeSearch(through(standing.rows, addedId, doubts::add, gone::add), group, trade.matchingGroup)
                         .forEach(candle.firstId(), candle.lastId(), addedId, other -> {
                             if (standing.mayStand(each, other)) {
                                 visitor.accept(other);
@@ -155,8 +210,9 @@ final class MarketFollower {
         });
     }
 
-    /** A stream that ends at an ID, and tells {@code doubts} of each gap before that which some ledger may yet fill. */
-    private static RecordSource through(RecordSource record, long lastId, Consumer<KestrelException> doubts) {
+    /** A stream that ends at an ID, and tells {@code doubts} of each gap before that which some ledger may yet fill, and {@code gone} of the others. */
+    private static RecordSource through(
+            RecordSource record, long lastId, Consumer<KestrelException> doubts, Consumer<KestrelException> gone) {
         return (stream, afterId) -> {
             if (afterId >= lastId) {
                 return new Piece.End(lastId, "");
@@ -165,8 +221,8 @@ final class MarketFollower {
             if (piece instanceof Piece.End) {
                 throw unsupplied(stream, afterId, piece);
             }
-            if (piece instanceof Piece.Missing && !isGone(piece)) {
-                doubts.accept(unsupplied(stream, afterId, piece));
+            if (piece instanceof Piece.Missing) {
+                (isGone(piece) ? gone : doubts).accept(unsupplied(stream, afterId, piece));
             }
             return piece;
         };
@@ -200,7 +256,7 @@ final class MarketFollower {
         while (last.id() < postedId && trades.size() < MOST_TRADES_AT_ONCE) {
             Piece piece = record.read(stream, last.id());
             if (isOfAnotherHistory(record, stream, last, piece)) {
-                history.clear();
+                startAgain();
                 return true;
             } else if (piece instanceof Piece.Held held) {
                 var message = new Reader();
@@ -210,6 +266,12 @@ final class MarketFollower {
                 }
                 last = held.block().last();
             } else if (piece instanceof Piece.Missing missing && isGone(missing)) {
+                if (LostRows.areIn(missing.gap(), stream, record)) {
+                    then.accept(trades, last);
+                    trades = new ArrayList<>();
+                    history.lose(
+                            new LostRows(stream, last.id(), missing.gap().to().id()));
+                }
                 last = missing.gap().to();
             } else {
                 throw unsupplied(stream, last.id(), piece);

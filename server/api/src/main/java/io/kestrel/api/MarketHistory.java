@@ -5,6 +5,7 @@ import io.kestrel.platform.real.disk.PrivateFiles;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.TradeId;
 import io.kestrel.protocol.Writer;
@@ -39,6 +40,8 @@ final class MarketHistory implements AutoCloseable {
     static final long HOUR_MS = 60 * MINUTE_MS;
     static final long DAY_MS = 24 * HOUR_MS;
 
+    private static final int VERSION = 2;
+
     /** The lengths that are stored, longest first. Others are added up from these. */
     private static final List<Long> STORED_MS = List.of(DAY_MS, HOUR_MS, MINUTE_MS);
 
@@ -46,6 +49,10 @@ final class MarketHistory implements AutoCloseable {
             "cursors (oms_group INTEGER PRIMARY KEY, id, checksum)",
             "busts (trade_id TEXT PRIMARY KEY)",
             "doubted (instrument INTEGER PRIMARY KEY)",
+            "lost (stream, after_id, last_id, PRIMARY KEY (stream, after_id))",
+            // A run is a stream's trades from the end of one range of lost rows to the start of the next.
+            "runs (oms_group, matching_group, after_id, first_ms, last_ms,"
+                    + " PRIMARY KEY (oms_group, matching_group, after_id))",
             "latest (instrument INTEGER PRIMARY KEY, trades)",
             "candles (instrument, length_ms, start_ms, first_id, open, high, low, last_id, close, lots, value, count,"
                     + " PRIMARY KEY (instrument, length_ms, start_ms)) WITHOUT ROWID");
@@ -74,7 +81,7 @@ final class MarketHistory implements AutoCloseable {
                 for (String table : TABLES) {
                     statement.execute("CREATE TABLE IF NOT EXISTS " + table);
                 }
-                dropMixedGenerations(statement);
+                emptyIfOlder(statement);
             }
             connection.setAutoCommit(false);
         } catch (SQLException e) {
@@ -82,19 +89,17 @@ final class MarketHistory implements AutoCloseable {
         }
     }
 
-    /** Files of 0.5.0 have every generation under the first one's keys. */
-    private static void dropMixedGenerations(Statement statement) throws SQLException {
-        String mixed =
-                "SELECT 1 FROM cursors, pragma_user_version WHERE user_version = 0 AND id >= " + Generations.start(2);
-        boolean drops;
-        try (ResultSet row = statement.executeQuery(mixed)) {
-            drops = row.next();
+    /** A file of an earlier release may have passed over lost rows, and does not say so. */
+    private static void emptyIfOlder(Statement statement) throws SQLException {
+        boolean older;
+        try (ResultSet row = statement.executeQuery("PRAGMA user_version")) {
+            older = row.next() && row.getInt(1) < VERSION;
         }
         statement.execute("BEGIN");
-        for (String table : drops ? TABLES : List.<String>of()) {
+        for (String table : older ? TABLES : List.<String>of()) {
             statement.execute(emptying(table));
         }
-        statement.execute("PRAGMA user_version = 1");
+        statement.execute("PRAGMA user_version = " + VERSION);
         statement.execute("COMMIT");
     }
 
@@ -155,12 +160,50 @@ final class MarketHistory implements AutoCloseable {
         });
     }
 
+    /** Notes rows that are to be passed over. All that precede them must have been added. */
+    void lose(LostRows rows) {
+        inTransaction(() -> bound("REPLACE INTO lost VALUES (?, ?, ?)", rows.stream(), rows.afterId(), rows.lastId())
+                .executeUpdate());
+    }
+
+    List<LostRows> lost() {
+        return inTransaction(() -> {
+            List<LostRows> all = new ArrayList<>();
+            try (ResultSet row = bound("SELECT * FROM lost ORDER BY 1, 2").executeQuery()) {
+                while (row.next()) {
+                    all.add(new LostRows(row.getString(1), row.getLong(2), row.getLong(3)));
+                }
+            }
+            return all;
+        });
+    }
+
+    /** From a matching group's last trade before some lost ones to its first after them, which one stream has in order. */
+    Span around(LostRows trades, int matchingGroup) {
+        String runs = " FROM runs WHERE oms_group = ?1 AND matching_group = ?2 AND after_id";
+        String query = "SELECT coalesce((SELECT last_ms" + runs + " < ?3 ORDER BY after_id DESC), 0),"
+                + " coalesce((SELECT first_ms" + runs + " >= ?3 ORDER BY after_id), ?4)";
+        return inTransaction(() -> {
+            try (ResultSet row = bound(
+                            query, Streams.source(trades.stream()), matchingGroup, trades.lastId(), Long.MAX_VALUE)
+                    .executeQuery()) {
+                row.next();
+                return new Span(row.getLong(1), row.getLong(2));
+            }
+        });
+    }
+
     /** Adds trades and moves the cursor, both or neither. */
     void add(int omsGroup, List<Trade> trades, Position last) {
         Map<Slot, Candle> minutes = new HashMap<>();
         Map<Long, List<Trade>> byListing = new HashMap<>();
         Set<TradeId> busted = inTransaction(this::readBusts);
+        Map<Integer, Span> runs = new HashMap<>();
         for (Trade trade : trades) {
+            runs.merge(
+                    trade.matchingGroup,
+                    new Span(trade.timeMs, trade.timeMs),
+                    (earlier, later) -> new Span(earlier.firstMs(), later.lastMs()));
             if (busted.contains(trade.id())) {
                 continue;
             }
@@ -179,9 +222,24 @@ final class MarketHistory implements AutoCloseable {
             for (var its : byListing.entrySet()) {
                 store(its.getKey(), its.getValue(), busted);
             }
+            for (var run : runs.entrySet()) {
+                extendRun(omsGroup, run.getKey(), run.getValue());
+            }
             return bound("REPLACE INTO cursors VALUES (?, ?, ?)", omsGroup, last.id(), last.checksum())
                     .executeUpdate();
         });
+    }
+
+    private void extendRun(int omsGroup, int matchingGroup, Span added) throws SQLException {
+        bound(
+                        "INSERT INTO runs VALUES (?, ?, (SELECT coalesce(max(last_id), 0) FROM lost WHERE stream = ?), ?, ?)"
+                                + " ON CONFLICT DO UPDATE SET last_ms = excluded.last_ms",
+                        omsGroup,
+                        matchingGroup,
+                        Streams.trades(omsGroup),
+                        added.firstMs(),
+                        added.lastMs())
+                .executeUpdate();
     }
 
     /**

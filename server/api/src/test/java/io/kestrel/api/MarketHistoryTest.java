@@ -15,6 +15,7 @@ import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.Writer;
@@ -137,22 +138,150 @@ class MarketHistoryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, true", "3, false"})
-    void aFileOfAnEarlierReleaseIsKeptOnlyIfItHasOneGeneration(int generation, boolean kept) throws Exception {
+    @ValueSource(ints = {0, 1})
+    void aFileOfAnEarlierReleaseIsFilledAgain(int version) throws Exception {
         trade(1);
-        Position last = new Position(Generations.start(generation) + 1, 7);
         try (var history = new MarketHistory(folder)) {
-            history.add(1, all, last);
+            history.add(1, all, new Position(TRADES, 7));
         }
         try (var database = DriverManager.getConnection("jdbc:sqlite:" + folder.resolve("markets.db"));
                 var statement = database.createStatement()) {
-            statement.execute("PRAGMA user_version = 0");
+            statement.execute("PRAGMA user_version = " + version);
         }
 
         try (var history = new MarketHistory(folder)) {
-            assertThat(history.cursor(1)).isEqualTo(kept ? last : Position.START);
-            assertThat(history.generations()).isEqualTo(kept ? List.of(1) : List.of());
+            assertThat(history.cursor(1)).isEqualTo(Position.START);
+            assertThat(history.generations()).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 200, LOST", "0, 200, RESTORE"})
+    void theTimesOfLostTradesAreRefusedUntilTheGapIsFilled(int afterId, int lastId, Gap.Cause cause) throws Exception {
+        trade(1);
+        RecordSource lacking = without("trades-1", streams.get(0), afterId, lastId, cause);
+        long beforeMs = afterId == 0 ? 0 : timeOf(afterId);
+        long afterMs = timeOf(lastId + 1);
+        try (var history = new MarketHistory(folder)) {
+            step(new MarketFollower(history, () -> Undone.NOTHING), lacking, 2);
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
+            step(follower, lacking, 2);
+
+            assertThat(follower.trouble()).isEmpty();
+            assertRefused(follower, 1, beforeMs, "IDs " + (afterId + 1) + " to 200 of trades-1");
+            assertRefused(follower, 1, afterMs, "trades-1");
+            follower.requireWhole(1, new Span(-1, beforeMs - 1));
+            follower.requireWhole(1, new Span(afterMs + 1, Long.MAX_VALUE));
+
+            step(follower, record(TRADES), 2);
+
+            follower.requireWhole(1, new Span(0, Long.MAX_VALUE));
+            assertHasAll(history);
+        }
+    }
+
+    @Test
+    void aChangeEndsTheDoubtForAMatchingGroupThatHasNotTradedSince() throws Exception {
+        trade(1);
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
+            change(new Change(4_000, 199, 0, new Change.Operated("oms", "within the gap")));
+            step(follower, without("trades-1", streams.get(0), 100, 200, Gap.Cause.LOST), 2);
+            assertRefused(follower, 2, 5_001, "trades-1");
+
+            change(new Change(5_000, 200, 0, new Change.Operated("oms", "after the gap")));
+            change(new Change(6_000, 300, 0, new Change.Operated("oms", "later")));
+            step(follower, without("trades-1", streams.get(0), 100, 200, Gap.Cause.LOST), 2);
+
+            assertRefused(follower, 2, 5_000, "trades-1");
+            follower.requireWhole(2, new Span(5_001, Long.MAX_VALUE));
+        }
+    }
+
+    @Test
+    void lostChangesPutEveryEarlierTradeInDoubt() throws Exception {
+        trade(1);
+        bust(all.get(10));
+        change(new Change(9_000_000, 0, 0, new Change.Operated("oms", "after the gap")));
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
+
+            step(follower, without("changes-1", changes, 0, 1, Gap.Cause.LOST), 2);
+            assertRefused(follower, 1, 550_000, "changes-1, which may be busts");
+            follower.requireWhole(1, new Span(9_000_001, Long.MAX_VALUE));
+
+            step(follower, record(TRADES), 2);
+            follower.requireWhole(1, new Span(0, Long.MAX_VALUE));
+            assertHasAll(history);
+        }
+    }
+
+    @Test
+    void aBustDoesNotHideThatItsMinutesTradesWereLostLater() throws Exception {
+        trade(1);
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
+            step(follower, record(TRADES), 2);
+            long bustedMs = timeOf(150);
+            bust(all.get((int) (bustedMs / 50_000) - 1));
+
+            for (int round = 0; round < 2; round++) {
+                step(follower, without("trades-1", streams.get(0), 100, 200, Gap.Cause.LOST), 2);
+            }
+
+            assertRefused(follower, 1, bustedMs, "trades-1");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"START, 0", "RESTORE, 2"})
+    void aJumpWithoutACutoffHidesNothingOnlyIfTheGroupBeginsWithIt(Change.Cause cause, int lost) throws Exception {
+        change(new Change.OpeningStarted(cause));
+        Block first = Block.of(Generations.founding(2), 1, changes.remove(0).messages());
+        RecordSource record = (stream, afterId) -> afterId < first.after().id()
+                ? new Piece.Missing(new Gap(Position.START, first.after(), Gap.Cause.JUMP))
+                : stream.equals("changes-1") && afterId < first.last().id()
+                        ? new Piece.Held(first)
+                        : new Piece.End((stream.equals("changes-1") ? first.last() : first.after()).id(), "");
+        try (var history = new MarketHistory(folder)) {
+            step(new MarketFollower(history, () -> Undone.NOTHING), record, 1);
+
+            assertThat(history.lost()).hasSize(lost);
+        }
+    }
+
+    @Test
+    void nothingIsServedFromAFileThatIsBeingFilledAgain() throws Exception {
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
+            trade(1);
+            step(follower, record(100), 2);
+            trade(2);
+
+            assertThatThrownBy(() -> follower.whileCurrent(() -> step(follower, record(TRADES), 2)))
+                    .hasMessageContaining("again");
+            assertThat(follower.trouble()).isNotEmpty();
+        }
+    }
+
+    private static void assertRefused(MarketFollower follower, int matchingGroup, long timeMs, String cause) {
+        assertThatThrownBy(() -> follower.requireWhole(matchingGroup, new Span(timeMs, timeMs)))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining(cause);
+    }
+
+    /** Of the first group's trade with this ID. */
+    private long timeOf(int id) {
+        var message = new Reader();
+        new Reader().wrap(streams.get(0).get(id - 1).messages()).nextMessage(message);
+        return new Trade().read(message).timeMs;
+    }
+
+    private RecordSource without(String lacking, List<Block> blocks, int afterId, int lastId, Gap.Cause cause) {
+        var gap = new Gap(blocks.get(afterId).after(), blocks.get(lastId - 1).last(), cause);
+        return (stream, id) -> stream.equals(lacking) && afterId <= id && id < lastId
+                ? new Piece.Missing(gap)
+                : record(TRADES).read(stream, id);
     }
 
     @Test
@@ -343,8 +472,12 @@ class MarketHistoryTest {
     }
 
     private void change(Change.Event event) {
+        change(new Change(1, 0, 0, event));
+    }
+
+    private void change(Change change) {
         var out = new Writer();
-        Change.CODEC.write(new Change(1, 0, 0, event), out.beginMessage());
+        Change.CODEC.write(change, out.beginMessage());
         out.endMessage();
         append(changes, out);
     }
