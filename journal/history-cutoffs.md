@@ -84,4 +84,4 @@ followed a jump, so days that had printed no longer did (seed 77).
 - Each gap in another group's trades costs a reading of that group's changes.
 - Daybooks of 0.6.0 may have the first two faults in them, so each ledger writes its daybook again after the upgrade.
 - Fills and transfers that a cutoff leaves out are no longer in the API's pages.
-- A restored site whose clock is behind the lost one's last entries can still [change a day](bug-slow-1-restore-on-a-slow-clock.md).
+- A restored site whose clock is behind the lost one's last entries could still [change a day](bug-slow-1-restore-on-a-slow-clock.md). Its date now starts at the last closing that is left.

@@ -206,6 +206,10 @@ public sealed interface OmsCall {
     @Tag(210)
     record GetClaims() implements Query {}
 
+    /** Answered with {@link OmsReply.LastClosing}. */
+    @Tag(212)
+    record GetLastClosing() implements Query {}
+
     /** Answered with {@link OmsReply.Consumers}. */
     @Tag(81)
     record GetConsumers(int busGroup) implements Query {}

@@ -154,6 +154,10 @@ public sealed interface OmsReply {
     @Tag(210)
     record Claims(List<Identity> keys) implements OmsReply {}
 
+    /** The second in which the group last closed its days, or zero. */
+    @Tag(212)
+    record LastClosing(long timeMs) implements OmsReply {}
+
     /**
      * A matching group's receipts after a position.
      *

@@ -193,6 +193,7 @@ public final class Rights {
                 || call instanceof OmsCall.GetSettings
                 || call instanceof OmsCall.GetTotals
                 || call instanceof OmsCall.GetClaims
+                || call instanceof OmsCall.GetLastClosing
                 || call instanceof OmsCall.GetReceiptsAfter
                 || call instanceof OmsCall.GetAuditTrail) {
             return READERS;

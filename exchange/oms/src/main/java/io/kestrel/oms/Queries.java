@@ -4,6 +4,7 @@ import io.kestrel.oms.admin.Treasury;
 import io.kestrel.oms.funds.Receipts;
 import io.kestrel.oms.memory.RecordList;
 import io.kestrel.oms.memory.UsedIds;
+import io.kestrel.oms.output.Closings;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.output.TradingStates;
@@ -66,11 +67,13 @@ final class Queries {
     private final TradingStates states;
     private final RecordParts record;
     private final BrokerLogins brokers;
+    private final Closings closings;
     private final ToLongFunction<String> receivedIds;
 
     Queries(
             int group,
             OmsState state,
+            Closings closings,
             Receipts receipts,
             Reporter reporter,
             Treasury treasury,
@@ -84,6 +87,7 @@ final class Queries {
         this.record = record;
         this.group = group;
         this.state = state;
+        this.closings = closings;
         this.receipts = receipts;
         this.reporter = reporter;
         this.treasury = treasury;
@@ -156,6 +160,8 @@ final class Queries {
             return from < 1 || from > Instrument.MAX_MATCHING_GROUP
                     ? new OmsReply.Failed("there is no matching group " + from)
                     : receipts.describeAfter(from, get.held(), receivedIds.applyAsLong(Streams.receipts(from, group)));
+        } else if (query instanceof OmsCall.GetLastClosing) {
+            return new OmsReply.LastClosing(closings.lastMs());
         } else if (query instanceof OmsCall.GetClaims) {
             return new OmsReply.Claims(brokers.claimants());
         } else if (query instanceof OmsCall.GetVenue) {

@@ -11,11 +11,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real processes that come back under other clocks. */
 class SetTimeTest {
@@ -71,6 +74,46 @@ class SetTimeTest {
 
             local.awaitStatus("no alarm", status -> alarmsOf(status).isEmpty());
             assertThat(local.ok(statementOf(0))).anyMatch(row -> row.contains("misdated"));
+        }
+    }
+
+    /** What is left knows of the closing: the ledgers and the bus, or order management alone. */
+    @ParameterizedTest
+    @CsvSource({"oms-1-a, ''", "bus-1-a ledger-1, --bus-lost"})
+    void aRestoreOnClocksThatAreStillInAClosedDayBooksNothingOnIt(String lostNodes, String option) throws IOException {
+        try (var local = new TestCluster(dir.resolve("cluster"))) {
+            local.runUnderClock("-1d", "up --replicas 1 --instruments 4 --accounts 20 --feeds 0 --port " + local.port())
+                    .lines();
+            local.ok("deposit --account 1 --asset 0 --amount 100 --id saved");
+            local.runUnderClock("-1d", "backup --hold-ms 1000 --to " + dir.resolve("backup"))
+                    .lines();
+            local.ok("deposit --account 1 --asset 0 --amount 20 --id lost");
+            local.ok("down");
+            local.ok("up");
+            local.ok("set-time");
+            List<String> printed = local.ok(statementOf(-1));
+            local.ok("down");
+            for (String node : lostNodes.split(" ", -1)) {
+                new Disks(local, dir).erase(node);
+            }
+
+            local.runUnderClock("-1d", "restore --accept-data-loss --from " + dir.resolve("backup") + " " + option)
+                    .lines();
+            local.runUnderClock("-1d", "up").lines();
+            if (!option.isEmpty()) {
+                local.ok("repair-bus");
+            }
+            local.ok("deposit --account 1 --asset 0 --amount 3 --id after");
+            local.ok("down");
+            local.ok("up");
+            local.ok("set-time");
+
+            if (option.isEmpty()) {
+                assertThat(local.ok(statementOf(-1))).isEqualTo(printed);
+                assertThat(local.ok(statementOf(0))).anyMatch(row -> row.contains("after"));
+            } else {
+                local.run(statementOf(-1)).failedWith(1, "may lack entries");
+            }
         }
     }
 

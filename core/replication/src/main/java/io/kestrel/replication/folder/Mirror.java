@@ -18,7 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
 
 /** Applies a group's snapshot and committed log outside the group, and compares its state with the logged digests. For one thread. */
@@ -95,11 +95,11 @@ public final class Mirror {
         }
     }
 
-    /** Visits a piece's commands that have not been applied. */
-    public void forEachUnapplied(LogPiece piece, Consumer<DirectBuffer> commands) {
+    /** Visits a piece's commands that have not been applied, with their times. */
+    public void forEachUnapplied(LogPiece piece, ObjLongConsumer<DirectBuffer> commands) {
         for (int at = 0; at < piece.entries().capacity(); at += entry.size()) {
             if (entry.wrap(piece.entries(), at).index() > index && entry.type() == LogEntry.COMMAND) {
-                commands.accept(entry.payload());
+                commands.accept(entry.payload(), entry.timeMs());
             }
         }
     }

@@ -55,9 +55,10 @@ public final class Transplant {
 
     /**
      * Makes an empty folder a founding member whose state is the snapshot's. Its members are those of the settings. The
-     * ballot comes last, so an interrupted call leaves no voter.
+     * ballot comes last, so an interrupted call leaves no voter. The group's date starts no earlier than {@code earliestMs}.
      */
-    public static void found(ReplicaSettings settings, Disk dataFolder, Scratchpad pad, Disk.File snapshot, Edit edit)
+    public static void found(
+            ReplicaSettings settings, Disk dataFolder, Scratchpad pad, long earliestMs, Disk.File snapshot, Edit edit)
             throws IOException {
         SnapshotFile.Opened source = SnapshotFile.open(snapshot);
         Snapshot old = source.head();
@@ -65,14 +66,15 @@ public final class Transplant {
                 settings,
                 dataFolder,
                 pad,
-                headOf(settings, old.id(), old.index(), old.term(), old.timeMs()),
+                headOf(settings, old.id(), old.index(), old.term(), Math.max(old.timeMs(), earliestMs)),
                 edit.apply(source.image()));
     }
 
     /** The same for a group that has no snapshot. It starts in era 0, since it was never forced. */
-    public static void foundAnew(ReplicaSettings settings, Disk dataFolder, Scratchpad pad, InputStream image)
+    public static void foundAnew(
+            ReplicaSettings settings, Disk dataFolder, Scratchpad pad, long earliestMs, InputStream image)
             throws IOException {
-        write(settings, dataFolder, pad, headOf(settings, 1, 1, 1, 0), image);
+        write(settings, dataFolder, pad, headOf(settings, 1, 1, 1, earliestMs), image);
     }
 
     private static Snapshot headOf(ReplicaSettings settings, long id, long index, long term, long timeMs) {

@@ -9,7 +9,6 @@ import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
-import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -183,21 +182,6 @@ class LostRowsTest {
                 .noneMatch(line -> line.reference().equals("k0"));
         assertThatThrownBy(() -> statement(new Copies(List.of(restored, returned)), MONDAY))
                 .hasMessageContaining("empty any ledger");
-    }
-
-    @Test
-    void aRestoreOnAClockThatIsStillBeforeMidnightChangesNoDay() {
-        ModelVenue.State backup = venue.save();
-        venue.transfer();
-        nextDay();
-        List<DailyStatement.Line> monday = statement(whole(), MONDAY);
-        venue.nowMs -= 300_000;
-        restoreBlindly(backup);
-        venue.transfer();
-        nextDay();
-
-        List<DailyStatement.Line> again = statement(whole(), MONDAY);
-        KnownBug.expectFailure("slow-1", "reference=k1", () -> assertThat(again).isEqualTo(monday));
     }
 
     @Test

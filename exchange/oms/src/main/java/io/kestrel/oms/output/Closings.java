@@ -65,6 +65,10 @@ public final class Closings {
         return changes.ends();
     }
 
+    public long lastMs() {
+        return lastSecond.get(0) * 1_000;
+    }
+
     public boolean isDateAGuess() {
         return dateIsAGuess.get(0) != 0;
     }

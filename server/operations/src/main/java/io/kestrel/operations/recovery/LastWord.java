@@ -31,8 +31,16 @@ import java.util.TreeMap;
 final class LastWord {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    /** Where a group's streams end, which keys it refuses, which brokers have claims, and which of its answers since the backup are in none of them. */
-    record Heard(Positions positions, List<Identity> revoked, List<Identity> claims, LostRefusals.Found refusals) {}
+    /**
+     * Where a group's streams end, which keys it refuses, which brokers have claims, which of its answers since the backup are in none
+     * of them, and when it last closed its days.
+     */
+    record Heard(
+            Positions positions,
+            List<Identity> revoked,
+            List<Identity> claims,
+            LostRefusals.Found refusals,
+            long closedMs) {}
 
     private final Cluster cluster;
     private final Backup backup;
@@ -120,7 +128,9 @@ final class LastWord {
                                 ? oms.query(new OmsCall.GetClaims(), OmsReply.Claims.class)
                                         .keys()
                                 : List.of(),
-                        inFull ? refusals(group, oms, node) : LostRefusals.Found.NOTHING));
+                        inFull ? refusals(group, oms, node) : LostRefusals.Found.NOTHING,
+                        oms.query(new OmsCall.GetLastClosing(), OmsReply.LastClosing.class)
+                                .timeMs()));
             }
         } catch (KestrelException ignored) {
             // It has stopped or lost the lead.

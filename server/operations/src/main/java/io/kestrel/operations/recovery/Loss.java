@@ -36,6 +36,8 @@ final class Loss {
     /** By changes stream, the entries of its group's history that the bus or a ledger has shown. */
     private final Map<String, Set<LostChanges.Entry>> published = new HashMap<>();
 
+    private long closedMs;
+
     Loss(Cluster cluster, Backup backup, Remains remains, StandbyLedger standby) {
         this.standby = standby;
         this.cluster = cluster;
@@ -63,6 +65,11 @@ final class Loss {
     /** The broker keys that it knows to have claimed their accounts. */
     List<Identity> claims() {
         return List.copyOf(claims);
+    }
+
+    /** The latest time through which any of them knows days to have been closed. */
+    long closedMs() {
+        return closedMs;
     }
 
     void add(String line) {
@@ -109,6 +116,7 @@ final class Loss {
         if (now != null) {
             revoked.addAll(now.revoked());
             claims.addAll(now.claims());
+            closedMs = Math.max(closedMs, now.closedMs());
         }
         String doubt = now == null ? "its data folders on this machine cannot elect a leader" : doubtAbout(group);
         if (now == null || !doubt.isEmpty()) {
@@ -160,6 +168,7 @@ final class Loss {
         published.computeIfAbsent(stream, first -> new HashSet<>()).addAll(changes.entries());
         revoked.addAll(changes.revoked());
         claims.addAll(changes.claims());
+        closedMs = Math.max(closedMs, changes.closedMs());
     }
 
     /** Refusals are never published, and other entries were not while the bus was away. */

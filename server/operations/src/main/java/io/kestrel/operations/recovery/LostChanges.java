@@ -26,6 +26,7 @@ final class LostChanges {
     private final Set<Identity> claims = new LinkedHashSet<>();
     private final Set<Entry> entries = new HashSet<>();
     private long unnamed;
+    private long closedMs;
 
     LostChanges(LaterMessages remains, String stream, long afterId, long lastId) throws IOException {
         this.stream = stream;
@@ -60,8 +61,14 @@ final class LostChanges {
         return claims;
     }
 
+    /** The time of its last closing, or the earlier date that an operator has set since. Zero if it has none. */
+    long closedMs() {
+        return closedMs;
+    }
+
     /** What has no number in the audit trail only restates what was there, so to lose it is to lose nothing. */
     private void add(long id, Change change) {
+        closedMs = change.isClosing() ? change.timeMs() : Math.min(closedMs, change.timeMs());
         if (change.event() instanceof Change.Revoked revocation) {
             revoked.add(revocation.key());
         } else if (change.event() instanceof Change.Operated operated && change.number() != 0) {

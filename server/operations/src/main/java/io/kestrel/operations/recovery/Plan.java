@@ -24,6 +24,7 @@ import java.util.List;
  * @param recordUnproved stored by 0.6.0, and unused
  * @param recordEnds likewise
  * @param cutoff which of the earlier trades and changes count; empty if nothing is lost
+ * @param closedMs statements may have been given for the days before this, so the restored date starts no earlier
  */
 public record Plan(
         String cluster,
@@ -39,7 +40,8 @@ public record Plan(
         @Since(6) boolean readsStandby,
         @Since(6) boolean recordUnproved,
         @Since(6) List<RecordEnd> recordEnds,
-        @Since(7) List<Cutoff.Range> cutoff) {
+        @Since(7) List<Cutoff.Range> cutoff,
+        @Since(7) long closedMs) {
     /** A release that passed over the cutoff would restore its host differently. */
     private static final int FORMAT = 2;
 

@@ -269,7 +269,8 @@ public final class Planner {
                 choices.readsStandby() && !loss.isNothing(),
                 false,
                 List.of(),
-                loss.isNothing() ? List.of() : cutoff.decide(generation).ranges());
+                loss.isNothing() ? List.of() : cutoff.decide(generation).ranges(),
+                unfinishedPlans().stream().mapToLong(Plan::closedMs).reduce(loss.closedMs(), Math::max));
     }
 
     /** The folders that told an unfinished restore of its keys can no longer be run. */

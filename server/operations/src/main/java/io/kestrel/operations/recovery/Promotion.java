@@ -165,7 +165,8 @@ public final class Promotion {
                         false,
                         false,
                         List.of(),
-                        cut.cutoff(Ledgers.streams(config), generation).ranges())
+                        cut.cutoff(Ledgers.streams(config), generation).ranges(),
+                        cut.closedMs())
                 .write(folder.resolve("plan"));
         writeReport(cut, folder, next);
     }

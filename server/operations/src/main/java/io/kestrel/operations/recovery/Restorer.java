@@ -178,7 +178,7 @@ public final class Restorer {
         String group = settings.group();
         InputStream head = sealed(Positions.ENVELOPE, newHead(wiring, group));
         if (!backup.manifest().groups().contains(group)) {
-            Transplant.foundAnew(settings, disk, witness, head);
+            Transplant.foundAnew(settings, disk, witness, plan.closedMs(), head);
             return;
         }
         var segments = new SegmentImport(disk, settings.groupStamp());
@@ -193,7 +193,7 @@ public final class Restorer {
                         LossyRestore.ENVELOPE, new LossyRestore(plan.revoked(), plan.claims(), cutoffOf(wiring, group)))
                 : InputStream.nullInputStream();
         try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), group))) {
-            Transplant.found(settings, disk, witness, snapshot, image -> {
+            Transplant.found(settings, disk, witness, plan.closedMs(), snapshot, image -> {
                 Positions.ENVELOPE.read(image);
                 return new SequenceInputStream(Collections.enumeration(List.of(head, image, end)));
             });

@@ -48,6 +48,7 @@ public final class FinalCut implements AutoCloseable {
     private final List<String> lostChanges = new ArrayList<>();
     private final Set<Identity> revoked = new LinkedHashSet<>();
     private Map<String, List<Block>> caused = Map.of();
+    private long closedMs;
 
     /** Replays the logs as far as they agree. {@code givenUp} names the lost parts of logs that the operator accepts, as GROUP:ENTRY. */
     public FinalCut(KeeperFolder folder, Set<String> givenUp) throws IOException {
@@ -69,7 +70,8 @@ public final class FinalCut implements AutoCloseable {
                     index < part.log.lastIndex();
                     index = part.cursor.after(index).lastIndex()) {
                 part.mirror.forEachUnapplied(
-                        part.cursor.after(index), command -> noteLost(part.group, LogCommand.CODEC.decode(command)));
+                        part.cursor.after(index),
+                        (command, timeMs) -> noteLost(part.group, LogCommand.CODEC.decode(command), timeMs));
             }
         }
     }
@@ -82,6 +84,11 @@ public final class FinalCut implements AutoCloseable {
     /** Keys that were revoked after the cut. */
     public List<Identity> revoked() {
         return List.copyOf(revoked);
+    }
+
+    /** The time of the last closing after the cut, or zero. */
+    public long closedMs() {
+        return closedMs;
     }
 
     /** Delivers what is between the groups, under the IDs of a generation that is used for nothing else. */
@@ -245,16 +252,22 @@ public final class FinalCut implements AutoCloseable {
         losses.values().forEach(loss -> lostChanges.add("LOST, with any withdrawals and revocations: " + loss));
     }
 
-    private void noteLost(String group, LogCommand command) {
+    private void noteLost(String group, LogCommand command, long timeMs) {
         if (command instanceof LogCommand.Append append) {
             seenIds.merge(append.stream(), append.block().last().id(), Math::max);
         } else if (command instanceof LogCommand.Intake intake) {
             seenIds.merge(intake.stream(), intake.excerpt().last().id(), Math::max);
         } else if (command instanceof LogCommand.Revoke revoke) {
             revoked.add(revoke.key());
-        } else if (command instanceof LogCommand.Call call
-                && group.startsWith("oms-")
-                && OmsCall.CODEC.decode(call.body()) instanceof OmsCall.Admin admin) {
+        } else if (command instanceof LogCommand.Call call && group.startsWith("oms-")) {
+            noteLost(group, OmsCall.CODEC.decode(call.body()), timeMs);
+        }
+    }
+
+    private void noteLost(String group, OmsCall call, long timeMs) {
+        if (call instanceof OmsCall.CloseDays) {
+            closedMs = Math.max(closedMs, timeMs);
+        } else if (call instanceof OmsCall.Admin admin) {
             if (admin.change() instanceof OmsChange.Revoke revoke) {
                 revoked.add(revoke.key());
             } else {
