@@ -1,6 +1,6 @@
 # M18: bad disks and hosts that had left elected a leader by an old roll
 
-**Fixed, as long as another group remembers the later members: see the last three sections.** Found by models that tested members and storage.
+**Fixed, apart from what is proved impossible: see the last two sections.** Found by models that tested members and storage.
 
 **How it showed.** In each case the voters were "all members" of a roll that had long been replaced.
 
@@ -96,7 +96,7 @@ After a power cut that destroys a host, every group lacks a member, and each wou
 
 **What cannot be fixed.** Let most members of one other group go back as well, and the rest of the venue be silent. The hosts then have the same bytes and get the same messages as after a power cut with those others away, after which they must resume unaided. That is now in the fault model.
 
-**What is left without such a proof.** Two replacements in elections, or two changes by an earlier release, while another group is away throughout and is later the only one to answer.
+**What was left without such a proof.** Two replacements in elections, or two changes by an earlier release, while another group is away throughout and is later the only one to answer. The next section has them.
 
 **Cost.** `members` fails after 15 s, and names the group, if it has a second change to make while another group has no leader. A rebooted bus serves no `sync` until another group runs. Each new leader of a group whose members have ever changed costs the other groups one entry.
 
@@ -105,3 +105,29 @@ After a power cut that destroys a host, every group lacks a member, and each wou
 
 **A fence is still made again after a change.** The notices hid the planted bug that takes this out, and we first thought it redundant. But a notice goes only to the nodes in the sender's file, while a fence follows the receiver's
 leader to any host. `OldRollTest.soDoesOneWhoseLeaderIsNotInTheSendersFile` stages that, and without the second fence the false leader is never stopped.
+
+## Changes that an election makes
+
+**Problem.** A leader's change waited for the other groups, but an election by all logged whoever had voted. So a roll could become two changes old unknown to a group that was away. Writing the proof down showed two more ways:
+a member that has moved with its disk logs its own address by winning, and two of three that move so leave only a minority, whose disk may be old, to stop their old hosts after *one* change.
+
+**Fix.** Completing an election and joining the group are now separate. A replacement always votes, so the survivors resume. The winner logs it only if this is the group's first change, or if every other group has shown
+in the survey that it has committed the last. Otherwise it leads the old roll, one member short, and `members` makes an ordinary change. A node that has itself moved cannot lead the old roll, so it does not win then.
+And most members must stay at their addresses, unless none does.
+
+| Not built | Why not |
+| --- | --- |
+| Refusing the second replacement | The group would have no leader to tell the others of the first, so it could wait for good. It also breaks the promise that a replacement completes an election |
+| Never logging a replacement in an election | Simpler, but after a power cut that destroys a host, `members` would fail for each group but the last, and need a second round |
+| Recording in the group's own log that all others have its roll | It saves that second round only while another group is down, for a new kind of record |
+
+**What cannot be fixed.** In run 1 all members of a group lose power and return, while only one other group runs. They must resume: trading may not wait for the bus, nor the bus's readers for matching. Two other runs give those hosts and that group the same bytes and messages.
+
+- The group that answers goes away. Release 0.6.0 changes the members twice, without telling it, and then the old hosts start. No later release can alter what 0.6.0 did; the hosts and that group may even still run it.
+- That group goes away, and the whole group is copied to new hosts. Those must resume too, since such a move is promised, and they can tell nobody who is away. Then the originals start. No member stayed that could stop them.
+
+Both are in the fault model now. Each ends once the absent group has had a leader beside the current members.
+
+**Cost.** `members` may need a second run. Two of three members can no longer move with their disks in one election, which the manual never offered.
+
+**Tests.** `AbsentGroupTest` has a case for each of the three ways, one for the usual replacement, and the two of the fault model. Two planted bugs take out the checks.

@@ -76,7 +76,7 @@ final class Candidate implements Role {
             asked = false;
         }
         if (!pre && isEnough(votes)) {
-            roles.lead(isMajority(votes) ? Map.of() : votes);
+            win();
         } else if (nowNs - deadlineNs >= 0) {
             String cause = explain();
             if (rival != null && !cause.equals(roles.waitingFor())) {
@@ -101,6 +101,20 @@ final class Candidate implements Role {
                 }
             }
         }
+    }
+
+    /** A replacement that may not yet be logged has only completed the election, and joins by an ordinary change. */
+    private void win() {
+        boolean byMajority = isMajority(votes);
+        if (!byMajority
+                && !roles.isForced()
+                && !roles.vetting().allowsChange()
+                && !peers.isElsewhere(settings.name())) {
+            votes.keySet().removeIf(peers::isElsewhere);
+            peers.reviewStandIns(true, platform.nanoTime());
+            peers.follow(false);
+        }
+        roles.lead(byMajority ? Map.of() : votes);
     }
 
     /** Moves on to the real vote. The node's own vote counts once it is on disk. */
@@ -174,7 +188,28 @@ final class Candidate implements Role {
                     return before != null
                             && before.incarnation() == grant.getValue().incarnation();
                 })
-                && (roles.isForced() || roles.vetting().allowsElection());
+                && (roles.isForced()
+                        || (roles.vetting().allowsElection()
+                                && objectionToMoves().isEmpty()));
+    }
+
+    /**
+     * What this node waits for before it can lead members that are not where the log has them, or empty. Most must stay, so that
+     * one of them keeps the old hosts from electing a leader. Only a group that moves as a whole does without that.
+     */
+    private String objectionToMoves() {
+        long staying = peers.members().stream()
+                .filter(member -> !peers.isElsewhere(member.name()))
+                .count();
+        if (staying > 0 && staying < history.membership.majority()) {
+            return "most members to be at their old addresses, or none. Move one at a time, or the whole group";
+        }
+        return staying > 0
+                        && peers.isElsewhere(settings.name())
+                        && !roles.vetting().allowsChange()
+                ? "every other group to show that it has the last change of members, since this node has moved with its disk."
+                        + " Start them, or start this node on an empty folder"
+                : "";
     }
 
     private List<Member> awaited() {
@@ -207,6 +242,9 @@ final class Candidate implements Role {
         if (silent.isEmpty() && roles.vetting().isWanted(platform.nanoTime())) {
             return "most nodes of another group to confirm its group's members, or all if they have rebooted too,"
                     + " since its disk may be an old one. Start them";
+        }
+        if (silent.isEmpty() && !objectionToMoves().isEmpty()) {
+            return objectionToMoves();
         }
         if (pre && preVotes.size() == history.membership.current().size()) {
             return "most members have lost data, so accepted input may be gone; restore a disk, or force this node's admission";

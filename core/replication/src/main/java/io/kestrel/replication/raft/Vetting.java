@@ -2,6 +2,7 @@ package io.kestrel.replication.raft;
 
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Lineage;
+import java.util.function.Predicate;
 
 /**
  * Holds up an election by all members until the rest of the venue has said which members it knows. Hosts whose disks and
@@ -16,6 +17,7 @@ public final class Vetting {
     private boolean required;
     private boolean waived;
     private boolean hostLost;
+    private Lineage keptByAll = Lineage.NONE;
     private long wantedUntilNs;
     private long vettedUntilNs;
 
@@ -58,10 +60,18 @@ public final class Vetting {
         history.proofs.add(proof);
     }
 
-    /** Enough nodes have answered. */
-    public void onVetted() {
+    /** Enough nodes have answered. {@code allKeep} says whether every other group has shown that it committed a roll. */
+    public void onVetted(Predicate<Lineage> allKeep) {
+        Lineage roll = history.membership.lineage();
+        keptByAll = allKeep.test(roll) ? roll : keptByAll;
         vettedUntilNs = platform.nanoTime() + FRESH_NS;
         wantedUntilNs = platform.nanoTime();
+    }
+
+    /** Whether an election may change the members. Each other group must go on ruling out a roll that is two changes old. */
+    boolean allowsChange() {
+        Lineage roll = history.membership.lineage();
+        return !required || roll.count() == 0 || roll.isSameRoll(keptByAll);
     }
 
     /** Whether this node, whom all members would elect, may win. A group that has had no leader has had no other members. */

@@ -27,9 +27,17 @@ public final class RollSurvey {
     /** Silent nodes get so long, since one of them may be the only one that remembers. */
     private static final long ROUND_NS = 1_000_000_000;
 
-    /** A node's answer to {@link NodeMessage.GetRoll}. One that is {@code recovering} may have an old disk and not know it. */
+    /**
+     * A node's answer to {@link NodeMessage.GetRoll}.
+     *
+     * @param recovering whether it may have an old disk and not know it
+     * @param committed the latest roll that its group is known to have committed
+     */
     public record Answer(
-            Lineage roll, boolean lostData, @Since(7) boolean recovering) {
+            Lineage roll,
+            boolean lostData,
+            @Since(7) boolean recovering,
+            @Since(7) Lineage committed) {
         static final Codec<Answer> CODEC = Codec.of(Answer.class);
     }
 
@@ -71,6 +79,7 @@ public final class RollSurvey {
     /** A fence counts before it is applied, since a node with no leader does not know how much of its log is committed. */
     static DirectBuffer answer(NodeMessage.GetRoll question, Lag lag, MachineAdapter adapter) {
         Senders senders = adapter.senders();
+        Lineage committed = rollOf(question, senders);
         lag.forEachUnapplied(command -> {
             if (Codec.isOfKind(command, LogCommand.Fence.class)) {
                 senders.admit((LogCommand.Fence) LogCommand.CODEC.decode(command));
@@ -79,6 +88,11 @@ public final class RollSurvey {
                 senders.learn(roll.group(), roll.generation(), roll.lineage());
             }
         });
+        return Answer.CODEC.encode(new Answer(
+                rollOf(question, senders), lag.hasLostData(), lag.replica().isRecovering(), committed));
+    }
+
+    private static Lineage rollOf(NodeMessage.GetRoll question, Senders senders) {
         // A restore founds every group anew but the bus, whose old hosts ask under an old generation.
         long generation = senders.all().stream()
                 .filter(kept -> kept.group().equals(question.group())
@@ -86,10 +100,7 @@ public final class RollSurvey {
                 .mapToLong(Senders.Sender::generation)
                 .findAny()
                 .orElse(question.generation());
-        return Answer.CODEC.encode(new Answer(
-                senders.rollOf(question.group(), generation),
-                lag.hasLostData(),
-                lag.replica().isRecovering()));
+        return senders.rollOf(question.group(), generation);
     }
 
     /** Returns why a request cannot be carried out yet, or else what carrying it out returns. */
@@ -116,7 +127,7 @@ public final class RollSurvey {
         }
         boolean enough = receivers.stream().anyMatch(this::hasToldAll);
         if (enough || (vetting.isWanted(nowNs) && vetting.isWaived())) {
-            vetting.onVetted();
+            vetting.onVetted(roll -> receivers.stream().allMatch(members -> hasCommitted(members, roll)));
             owed = !enough;
             survey.stop(nowNs);
         }
@@ -131,6 +142,12 @@ public final class RollSurvey {
                 .filter(answer -> !answer.lostData() && (complete || !answer.recovering()))
                 .count();
         return 2 * counted > members.size();
+    }
+
+    private boolean hasCommitted(List<Member> members, Lineage roll) {
+        return members.stream()
+                .map(answers::get)
+                .anyMatch(answer -> answer != null && answer.committed().isSameRoll(roll));
     }
 
     private void ask(Member member) {
