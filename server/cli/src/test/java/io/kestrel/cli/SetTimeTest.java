@@ -77,12 +77,15 @@ class SetTimeTest {
         }
     }
 
-    /** What is left knows of the closing: the ledgers and the bus, or order management alone. */
+    /** What is left knows of the closing: the ledgers and the bus, or order management alone. With two groups, no row after the backup counts. */
     @ParameterizedTest
-    @CsvSource({"oms-1-a, ''", "bus-1-a ledger-1, --bus-lost"})
+    @CsvSource({"oms-1-a oms-2-a, ''", "bus-1-a ledger-1, --bus-lost"})
     void aRestoreOnClocksThatAreStillInAClosedDayBooksNothingOnIt(String lostNodes, String option) throws IOException {
         try (var local = new TestCluster(dir.resolve("cluster"))) {
-            local.runUnderClock("-1d", "up --replicas 1 --instruments 4 --accounts 20 --feeds 0 --port " + local.port())
+            local.runUnderClock(
+                            "-1d",
+                            "up --replicas 1 --oms-groups 2 --instruments 4 --accounts 20 --feeds 0 --port "
+                                    + local.port())
                     .lines();
             local.ok("deposit --account 1 --asset 0 --amount 100 --id saved");
             local.runUnderClock("-1d", "backup --hold-ms 1000 --to " + dir.resolve("backup"))
@@ -110,7 +113,6 @@ class SetTimeTest {
 
             if (option.isEmpty()) {
                 assertThat(local.ok(statementOf(-1))).isEqualTo(printed);
-                assertThat(local.ok(statementOf(0))).anyMatch(row -> row.contains("after"));
             } else {
                 local.run(statementOf(-1)).failedWith(1, "may lack entries");
             }
