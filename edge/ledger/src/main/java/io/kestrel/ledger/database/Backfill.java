@@ -45,7 +45,7 @@ public final class Backfill implements AutoCloseable {
             if (piece instanceof Piece.Held held) {
                 post(held.block());
             } else if (piece instanceof Piece.Missing missing) {
-                passOver(missing.gap());
+                passOver(missing);
             }
         });
     }
@@ -57,7 +57,7 @@ public final class Backfill implements AutoCloseable {
             Piece own = tables.in(stream, posted -> posted.read(fromId));
             Piece next = own instanceof Piece.Held ? own : other.read(stream, fromId);
             if (next instanceof Piece.Missing missing) {
-                passOver(missing.gap());
+                passOver(missing);
                 id = missing.gap().to().id();
             } else if (next instanceof Piece.Held held
                     && !(own instanceof Piece.End && !held.block().after().equals(cursor()))) {
@@ -72,10 +72,11 @@ public final class Backfill implements AutoCloseable {
     }
 
     /** Moves the cursor beyond another copy's gap. */
-    public void passOver(Gap theirs) throws SQLException {
+    public void passOver(Piece.Missing answer) throws SQLException {
+        Gap theirs = tables.in(stream, posted -> posted.asItHoldsHere(answer));
         skip(cursor -> Gaps.between(cursor, theirs.to(), theirs));
         if (theirs.cause().isRestore()) {
-            tables.in(stream, posted -> posted.adoptCause(theirs));
+            tables.in(stream, posted -> posted.adoptCause(answer));
         }
     }
 

@@ -1,6 +1,8 @@
 package io.kestrel.ledger.database;
 
+import io.kestrel.ledger.record.ExcusedHoles;
 import io.kestrel.ledger.record.Gap;
+import io.kestrel.ledger.record.Piece;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
 import java.sql.Connection;
@@ -39,9 +41,20 @@ record Gaps(Connection connection, String table, int omsGroup) {
         }
     }
 
+    /** Another copy's gap, with its cause only if this copy has the same {@link ExcusedHoles} before it. */
+    Gap asItHoldsHere(Piece.Missing theirs) throws SQLException {
+        List<Gap> holes = all().stream().filter(Gap::isExcusedHole).toList();
+        return ExcusedHoles.areAmong(theirs.holes(), holes)
+                ? theirs.gap()
+                : theirs.gap().withoutCause();
+    }
+
     /** Takes the IDs after one position, through another, out of the gaps. */
     void remove(Position from, Position to) throws SQLException {
         for (Gap gap : overlapping(from, to)) {
+            if (gap.isExcusedHole()) {
+                forgetCauseOfJumpAfter(gap);
+            }
             Sql.update(
                     connection,
                     "DELETE FROM " + table + " WHERE oms_group = ? AND from_id = ?",
@@ -52,10 +65,23 @@ record Gaps(Connection connection, String table, int omsGroup) {
         }
     }
 
+    /** It is taken over again from a copy that had the hole's rows at the restore. */
+    private void forgetCauseOfJumpAfter(Gap hole) throws SQLException {
+        for (Gap jump : all()) {
+            if (jump.isOldJump() && ExcusedHoles.precedes(hole, jump)) {
+                remove(jump.from(), jump.to());
+                add(jump.withoutCause());
+            }
+        }
+    }
+
     /** Takes over another copy's gap that stands in for a cutoff, if one here starts at the same ID. Returns whether it did. */
-    boolean adoptCause(Gap theirs) throws SQLException {
+    boolean adoptCause(Piece.Missing answer) throws SQLException {
+        Gap theirs = asItHoldsHere(answer);
         for (Gap gap : overlapping(theirs.from(), theirs.to())) {
-            if (gap.from().id() == theirs.from().id() && !gap.cause().isRestore()) {
+            if (gap.from().id() == theirs.from().id()
+                    && theirs.cause().isRestore()
+                    && !gap.cause().isRestore()) {
                 Position to = gap.to().id() > theirs.to().id() ? theirs.to() : gap.to();
                 remove(gap.from(), to);
                 add(between(gap.from(), to, theirs));

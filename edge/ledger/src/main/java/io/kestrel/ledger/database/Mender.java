@@ -133,8 +133,8 @@ public final class Mender {
 
     private boolean mend(Gap gap) throws SQLException {
         long afterId = id;
-        Piece theirs = askPeers(afterId);
-        if (theirs instanceof Piece.Held held && mayShorten(gap)) {
+        Piece theirs = ask(peers, afterId);
+        if (theirs instanceof Piece.Held held && mayShorten(gap, afterId)) {
             id = tables.in(stream, posted -> posted.replace(gap, held.block()));
             if (isFault(gap, afterId, id)) {
                 incident = "damaged or missing rows after ID " + afterId + " were copied from another ledger";
@@ -145,7 +145,7 @@ public final class Mender {
                 && !gap.cause().isRestore()
                 && theirs instanceof Piece.Missing known
                 && known.gap().cause().isRestore()
-                && tables.in(stream, posted -> posted.adoptCause(known.gap()))) {
+                && tables.in(stream, posted -> posted.adoptCause(known))) {
             return true;
         }
         id = Math.min(
@@ -160,19 +160,29 @@ public final class Mender {
         return false;
     }
 
-    private Piece askPeers(long afterId) {
+    private Piece ask(RecordSource copies, long afterId) {
         try {
-            return peers.read(stream, afterId);
+            return copies.read(stream, afterId);
         } catch (KestrelException e) {
             return new Piece.End(0, String.valueOf(e.getMessage()));
         }
     }
 
-    /** A jump that stands in for a cutoff may be the last to say where the rows ended. So it gives way only to another such. */
-    private boolean mayShorten(Gap gap) {
-        return !gap.isJump()
-                || !gap.cause().isRestore()
-                || (askPeers(gap.to().id() - 1) instanceof Piece.Missing theirs
+    /**
+     * A gap that stands in for a cutoff may be the last to say which rows the restore left out. So it gives way only to the rows of a
+     * ledger that knows that restore's jump too.
+     */
+    private boolean mayShorten(Gap gap, long afterId) {
+        if (gap.isExcusedHole()) {
+            long inJumpId = Generations.start(Generations.of(afterId) + 1L) - 1;
+            Piece after = ask(everyCopy(), inJumpId);
+            List<Gap> holes = after instanceof Piece.Missing jump ? jump.holes() : List.of();
+            return holes.stream()
+                    .noneMatch(hole ->
+                            hole.from().id() <= afterId && afterId < hole.to().id());
+        }
+        return !gap.isOldJump()
+                || (ask(peers, gap.to().id() - 1) instanceof Piece.Missing theirs
                         && theirs.gap().cause().isRestore());
     }
 
@@ -184,11 +194,14 @@ public final class Mender {
 
     private boolean isHidden(long afterId, long lastId) {
         try {
-            return CountedRecord.forStatements(new Copies(List.of(this::readOwn, peers)))
-                    .hides(stream, afterId, lastId);
+            return CountedRecord.forStatements(everyCopy()).hides(stream, afterId, lastId);
         } catch (KestrelException unreadable) {
             return false;
         }
+    }
+
+    private RecordSource everyCopy() {
+        return new Copies(List.of(this::readOwn, peers));
     }
 
     private Piece readOwn(String ofStream, long afterId) {

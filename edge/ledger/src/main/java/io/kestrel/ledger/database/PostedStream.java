@@ -1,6 +1,7 @@
 package io.kestrel.ledger.database;
 
 import io.kestrel.ledger.record.Blocks;
+import io.kestrel.ledger.record.ExcusedHoles;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.protocol.Block;
@@ -146,8 +147,13 @@ public final class PostedStream {
         return true;
     }
 
+    /** See {@link Gaps#asItHoldsHere}. */
+    Gap asItHoldsHere(Piece.Missing theirs) throws SQLException {
+        return gaps.asItHoldsHere(theirs);
+    }
+
     /** See {@link Gaps#adoptCause}. */
-    boolean adoptCause(Gap theirs) throws SQLException {
+    boolean adoptCause(Piece.Missing theirs) throws SQLException {
         // SQLite waits for another writer only if the transaction has not yet read.
         Sql.update(connection, "UPDATE " + cursors + " SET id = id WHERE oms_group = ?", omsGroup);
         return gaps.adoptCause(theirs);
@@ -190,11 +196,12 @@ public final class PostedStream {
         Position from = marks.atOrBefore(afterId).orElse(Position.START);
         Position to =
                 marks.after(afterId).filter(mark -> mark.id() < cursor.id()).orElse(cursor);
-        for (Gap gap : gaps.all()) {
+        List<Gap> all = gaps.all();
+        for (Gap gap : all) {
             if (gap.to().id() <= afterId) {
                 from = gap.to().id() >= from.id() ? gap.to() : from;
             } else if (gap.from().id() <= afterId) {
-                return new Piece.Missing(gap);
+                return ExcusedHoles.attach(gap, "", all);
             } else if (gap.from().id() < to.id()) {
                 to = gap.from();
             }

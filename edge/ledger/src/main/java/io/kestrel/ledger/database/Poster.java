@@ -207,7 +207,9 @@ public final class Poster implements AutoCloseable {
 
     /** Waiting for messages that nobody has would stop the venue too. If they turn up, {@link Mender} fills the gap. */
     private void passOver(Piece piece) throws SQLException {
-        Gap theirs = piece instanceof Piece.Missing missing ? missing.gap() : Gaps.between(cursor, trimmed);
+        Gap theirs = piece instanceof Piece.Missing missing
+                ? tables.in(stream, posted -> posted.asItHoldsHere(missing))
+                : Gaps.between(cursor, trimmed);
         boolean trimmedAway = cursor.id() < trimmed.id();
         if (!trimmedAway && !(piece instanceof Piece.Missing && isDueToARestore(theirs))) {
             copyThroughId = 0;

@@ -18,7 +18,7 @@ public final class Copies implements RecordSource {
     @Override
     public Piece read(String stream, long afterId) {
         List<String> failures = new ArrayList<>();
-        List<Gap> gaps = new ArrayList<>();
+        List<Piece.Missing> gaps = new ArrayList<>();
         long lastId = 0;
         int silent = 0;
         for (RecordSource source : sources) {
@@ -28,7 +28,7 @@ public final class Copies implements RecordSource {
                     failures.add(piece.unanswered());
                 }
                 if (piece instanceof Piece.Missing missing) {
-                    gaps.add(missing.gap());
+                    gaps.add(missing);
                 } else if (piece instanceof Piece.End end) {
                     lastId = Math.max(lastId, end.lastId());
                 } else {
@@ -48,8 +48,22 @@ public final class Copies implements RecordSource {
         if (gaps.isEmpty()) {
             return new Piece.End(lastId, String.join("; ", failures));
         }
-        Gap shortest = shortestOf(gaps);
-        return new Piece.Missing(shortest, String.join("; ", failures));
+        Gap shortest = shortestOf(gaps.stream().map(Piece.Missing::gap).toList());
+        List<Gap> holes = holesBefore(shortest, gaps);
+        // The restore did not know of such rows, so its jump no longer says which count.
+        boolean filled = holes.stream()
+                .anyMatch(hole -> hasAnyRow(stream, hole.from().id(), hole.to().id()));
+        return new Piece.Missing(filled ? shortest.withoutCause() : shortest, String.join("; ", failures), holes);
+    }
+
+    /** The {@link ExcusedHoles} of all the copies that know this jump from its restore. */
+    private static List<Gap> holesBefore(Gap jump, List<Piece.Missing> answers) {
+        return answers.stream()
+                .filter(answer -> answer.gap().from().id() == jump.from().id())
+                .filter(answer -> answer.gap().isOldJump() || !answer.holes().isEmpty())
+                .map(Piece.Missing::holes)
+                .reduce(ExcusedHoles::common)
+                .orElse(List.of());
     }
 
     /**

@@ -66,8 +66,15 @@ public final class Export {
         if (in.readInt() != FORMAT) {
             throw new IOException("the record is of a format that this release does not know");
         }
+        // A file of 0.6.0 or earlier does not list the holes with their jump.
+        List<Gap> gaps = new ArrayList<>();
         for (Piece piece = through(last, read(in)); !(piece instanceof Piece.End); piece = through(last, read(in))) {
-            visitor.visit(piece);
+            if (piece instanceof Piece.Missing missing) {
+                gaps.add(missing.gap());
+                visitor.visit(ExcusedHoles.attach(missing.gap(), missing.unanswered(), gaps));
+            } else {
+                visitor.visit(piece);
+            }
         }
     }
 

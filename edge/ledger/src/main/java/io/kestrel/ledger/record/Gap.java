@@ -29,6 +29,21 @@ public record Gap(Position from, Position to, Cause cause) {
         return Generations.isStart(to.id());
     }
 
+    /** Whether it is the jump of a restore that wrote no cutoff, and stands in for one. */
+    public boolean isOldJump() {
+        return cause.isRestore() && isJump();
+    }
+
+    /** See {@link ExcusedHoles}. */
+    public boolean isExcusedHole() {
+        return cause.isRestore() && !isJump();
+    }
+
+    /** The same IDs, of which nothing else is known. */
+    public Gap withoutCause() {
+        return new Gap(from, to, isJump() ? Cause.JUMP : Cause.LOST);
+    }
+
     /** Such as {@code IDs 1 to 371}. */
     public String range() {
         return String.format(Locale.ROOT, "IDs %,d to %,d", from.id() + 1, to.id());

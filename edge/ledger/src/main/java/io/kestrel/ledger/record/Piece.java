@@ -4,6 +4,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Since;
 import io.kestrel.protocol.Tag;
+import java.util.List;
 
 /** What a copy of the record has right after some ID of a stream. */
 public sealed interface Piece {
@@ -27,9 +28,15 @@ public sealed interface Piece {
      * The next message is somewhere in this gap.
      *
      * @param unanswered why some ledgers, which may have it, could not be asked; empty if all were
+     * @param holes the {@link ExcusedHoles} before a jump
      */
     @Tag(2)
-    record Missing(Gap gap, @Since(4) String unanswered) implements Piece {
+    record Missing(
+            Gap gap, @Since(4) String unanswered, @Since(7) List<Gap> holes) implements Piece {
+        public Missing(Gap gap, String unanswered) {
+            this(gap, unanswered, List.of());
+        }
+
         public Missing(Gap gap) {
             this(gap, "");
         }

@@ -35,6 +35,18 @@ public interface RecordSource {
                 : Optional.empty();
     }
 
+    /** Whether it has any row after one ID, through another. */
+    default boolean hasAnyRow(String stream, long afterId, long lastId) {
+        for (long id = afterId; id < lastId; ) {
+            Piece piece = read(stream, id);
+            if (!(piece instanceof Piece.Missing missing)) {
+                return piece instanceof Piece.Held;
+            }
+            id = missing.gap().to().id();
+        }
+        return false;
+    }
+
     /** Visits the messages after one ID, through another or to the end. Returns the gaps that it passed over. */
     default List<Gap> forEach(String stream, long afterId, long lastId, Consumer<Block> visitor) {
         List<Gap> gaps = new ArrayList<>();

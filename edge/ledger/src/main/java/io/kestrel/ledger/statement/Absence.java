@@ -1,6 +1,5 @@
 package io.kestrel.ledger.statement;
 
-import io.kestrel.ledger.record.Piece;
 import io.kestrel.ledger.record.RecordSource;
 import java.util.Collection;
 import java.util.Comparator;
@@ -18,13 +17,6 @@ record Absence(String stream, long afterId, long lastId) {
     }
 
     boolean isFilledIn(RecordSource record) {
-        for (long id = afterId; id < lastId; ) {
-            Piece piece = record.read(stream, id);
-            if (!(piece instanceof Piece.Missing missing)) {
-                return piece instanceof Piece.Held;
-            }
-            id = missing.gap().to().id();
-        }
-        return false;
+        return record.hasAnyRow(stream, afterId, lastId);
     }
 }

@@ -147,7 +147,7 @@ abstract class MendingContract extends PostingContract {
         Gap old = new Gap(GeneratedBus.positionOf(100), start, Gap.Cause.RESTORE);
         var ledger = new NodeConfig("ledger-1", "ledger", new Address("127.0.0.1", 1), folder, 64, url());
         try (Backfill backfill = new Backfill(ledger, CLUSTER, TRADES)) {
-            backfill.passOver(old);
+            backfill.passOver(new Piece.Missing(old));
             backfill.post(GeneratedBus.block(Position.START, 150));
         }
         assertThat(audit().gaps()).containsExactly(old);
@@ -169,7 +169,7 @@ abstract class MendingContract extends PostingContract {
         Position start = new Position(Generations.start(2), 0);
         var ledger = new NodeConfig("ledger-1", "ledger", new Address("127.0.0.1", 1), folder, 64, url());
         try (Backfill backfill = new Backfill(ledger, CLUSTER, TRADES)) {
-            backfill.passOver(new Gap(GeneratedBus.positionOf(100), start, Gap.Cause.RESTORE));
+            backfill.passOver(new Piece.Missing(new Gap(GeneratedBus.positionOf(100), start, Gap.Cause.RESTORE)));
         }
         assertThat(audit().gaps()).containsExactly(new Gap(GeneratedBus.positionOf(150), start, Gap.Cause.JUMP));
     }

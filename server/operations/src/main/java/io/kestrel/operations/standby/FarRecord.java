@@ -230,7 +230,7 @@ final class FarRecord implements Closeable {
         } else if (!piece.unanswered().isEmpty()) {
             throw new KestrelException("it waits for a ledger that has " + stream + ": " + piece.unanswered());
         } else if (piece instanceof Piece.Missing missing && missing.gap().cause() != Gap.Cause.DAMAGED) {
-            table(stream).passOver(missing.gap());
+            table(stream).passOver(missing);
         }
     }
 
