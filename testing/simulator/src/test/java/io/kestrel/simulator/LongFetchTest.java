@@ -18,6 +18,7 @@ class LongFetchTest {
     private final Scenario scenario = new Scenario(3);
     private final SimReplica leader = scenario.awaitLeader("oms-1");
     private final SimReplica empty = scenario.peersOf(leader).get(0);
+    private final long offeredIndex;
 
     LongFetchTest() {
         scenario.replaceDisk(empty, SimDisk.Backup.EMPTY);
@@ -34,6 +35,7 @@ class LongFetchTest {
         }
         scenario.waitSeconds(5);
         scenario.snapshot(leader);
+        offeredIndex = scenario.statusOf(leader).snapshotIndex();
         empty.host().disk().setSlow(true);
         empty.host().start();
     }
@@ -51,6 +53,53 @@ class LongFetchTest {
     void itGoesOnOverEachNewLink() {
         requireAnEndDespite(
                 replica -> scenario.world.network().linksOf(replica.host()).forEach(SimLink::reset));
+    }
+
+    @Test
+    void itGoesOnFromTheSameMemberAfterEachChangeOfLeader() {
+        SimReplica other = scenario.peersOf(leader).get(1);
+        scenario.snapshot(other);
+        awaitFetch();
+        int handovers = 0;
+        for (; handovers < 30 && scenario.statusOf(empty).appliedIndex() == 0; handovers++) {
+            scenario.handOver(handovers % 2 == 0 ? other : leader);
+            scenario.trade(200);
+        }
+
+        assertThat(handovers).isBetween(2, 29);
+        empty.host().disk().setSlow(false);
+        scenario.awaitLog(empty, "readmitted");
+        assertThat(scenario.logOf(empty))
+                .filteredOn(line -> line.startsWith("installed a snapshot"))
+                .hasSize(1);
+    }
+
+    @Test
+    void aNewLeaderKeepsItsLogForAFetchFromTheOldOne() {
+        awaitFetch();
+        empty.host().disk().setHung("snapshots", true);
+        scenario.handOver(scenario.peersOf(leader).get(1));
+        scenario.trade(2_000);
+        scenario.snapshot(scenario.peersOf(leader).get(1));
+        empty.host().disk().setHung("snapshots", false);
+        empty.host().disk().setSlow(false);
+
+        scenario.awaitLog(empty, "readmitted");
+        assertThat(scenario.logOf(empty))
+                .filteredOn(line -> line.startsWith("installed a snapshot"))
+                .containsExactly("installed a snapshot at " + offeredIndex);
+    }
+
+    @Test
+    void itTurnsToTheNewLeaderIfTheOldOneHasFrozen() {
+        awaitFetch();
+        scenario.handOver(scenario.peersOf(leader).get(1));
+        leader.host().pause();
+        empty.host().disk().setSlow(false);
+
+        scenario.awaitLog(empty, "installed a snapshot");
+        leader.host().resume();
+        scenario.awaitLog(empty, "readmitted");
     }
 
     @Test

@@ -147,9 +147,9 @@ enum PlantedBug {
             "",
             () -> new ReplayTest().theElectionAlsoWaitsForAVoterThatLacksMuchOfTheLog(false, false)),
     EACH_TUTOR_RESTARTS_THE_FETCH(
-            "replication/raft/Follower",
-            "!installer.isFetchingOtherThan(offer.id())",
-            "true",
+            "replication/raft/Installer",
+            "if (fetch != null && fetch.goesOnDespite(offer, logAfterIndex))",
+            "if (fetch != null && fetch.id() == offer.id() && fetch.goesOnDespite(offer, logAfterIndex))",
             () -> new TwoTutorsTest().aVoterThatTwoCandidatesOfferTheirSnapshotsFetchesOne()),
     LONG_COMMAND_HELD_TO_ITS_END(
             "replication/raft/Applier",

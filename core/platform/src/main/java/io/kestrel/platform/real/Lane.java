@@ -22,16 +22,7 @@ final class Lane implements Worker {
 
     Lane(String name, EventLoop loop, Urgency urgency) {
         this.loop = loop;
-        thread = Executors.newSingleThreadExecutor(jobs -> {
-            Thread created = new Thread(
-                    () -> {
-                        urgency.assume();
-                        jobs.run();
-                    },
-                    name);
-            created.setDaemon(true);
-            return created;
-        });
+        thread = Executors.newSingleThreadExecutor(urgency.daemons(name));
     }
 
     @Override

@@ -131,7 +131,8 @@ final class Candidacy {
                 stamina.share.percent(),
                 stamina.applyingPercent(),
                 hasLatelyFailed() ? 0 : settings.zoneRankOf(settings.name()),
-                isDiskStuck(platform.nanoTime()));
+                isDiskStuck(platform.nanoTime()),
+                installer.fetchingIndex());
     }
 
     /** What made it unfit may show only while it leads, so its zone does not bring the lead back soon. */

@@ -1,5 +1,7 @@
 package io.kestrel.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+import io.kestrel.replication.ReplicaSettings;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Eras;
@@ -14,29 +16,36 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces a follower's state with a snapshot: the leader's, if it needs entries which the leader no longer has, or its
+ * Replaces a follower's state with a snapshot: another member's, if it needs entries which the leader no longer has, or its
  * own, if entries that it has applied may have been given up.
  */
 final class Installer {
+    /** A snapshot that a leader or a candidate has for this node. */
+    record Offer(String from, Link link, long id, long index) {}
+
     private final Platform platform;
+    private final ReplicaSettings settings;
     private final History history;
     private final Snapshots snapshots;
     private final Peers peers;
     private final Applier applier;
     private final Compactor compactor;
     private Snapshots.@Nullable Partial partial;
-    private @Nullable Link source;
-    private long id;
+    private @Nullable SnapshotFetch fetch;
+
+    /** That of the last offer. */
+    private @Nullable Link offerer;
+
     private long movedNs;
-    private long askedBytes;
 
     /** Set from when the snapshot is in memory until it is valid on disk. The log is behind the state meanwhile. */
     private @Nullable Snapshot restored;
 
     private boolean rewinding;
 
-    Installer(Platform platform, History history, Peers peers, Applier applier, Compactor compactor) {
+    Installer(Platform platform, ReplicaSettings settings, History history, Peers peers, Applier applier, Compactor compactor) {
         this.platform = platform;
+        this.settings = settings;
         this.history = history;
         this.snapshots = history.snapshots;
         this.peers = peers;
@@ -48,8 +57,9 @@ final class Installer {
         return partial != null;
     }
 
-    boolean isFetchingOtherThan(long snapshotId) {
-        return partial != null && id != snapshotId;
+    /** The index of the snapshot that is being fetched, or 0. */
+    long fetchingIndex() {
+        return fetch == null ? 0 : fetch.index();
     }
 
     /** Whether the state is being replaced in a way that must finish, before the log may change. */
@@ -69,6 +79,7 @@ final class Installer {
         }
         Snapshots.Partial file = snapshots.begin();
         partial = file;
+        fetch = null;
         rewinding = true;
         // A snapshot that is being renamed becomes the valid one first.
         file.finish(() -> {
@@ -89,40 +100,23 @@ final class Installer {
         return restored == null ? 0 : restored.index();
     }
 
-    void onOffer(Link link, long offeredId) {
+    /** The offerer has the log after {@code logAfterIndex}, which is 0 if it does not say. */
+    void onOffer(Offer offer, long logAfterIndex) {
         movedNs = platform.nanoTime();
-        if (restored != null) {
-            return;
-        }
-        if (partial != null && offeredId == id) {
-            if (!link.equals(source)) {
-                source = link;
-                askedBytes = 0;
-                fetch(link, partial.size());
-            }
+        offerer = offer.link();
+        if (fetch != null && fetch.goesOnDespite(offer, logAfterIndex)) {
             return;
         }
         // An image that is being taken must be read to its end, because this fetch may yet be abandoned.
-        if (snapshots.isReadingImage()) {
-            return;
+        if (!snapshots.isReadingImage()) {
+            partial = snapshots.begin();
+            fetch = new SnapshotFetch(platform, settings, history, peers, offer, partial);
         }
-        source = link;
-        id = offeredId;
-        partial = snapshots.begin();
-        askedBytes = 0;
-        fetch(link, 0);
     }
 
-    /** Asks for the piece at an offset and the window after it. Only the last piece is short. */
-    private void fetch(Link link, long offset) {
-        if (!link.equals(source)) {
-            return;
-        }
-        askedBytes = offset % SnapshotFile.CHUNK_BYTES == 0 ? Math.max(askedBytes, offset) : offset;
-        for (;
-                askedBytes < offset + (long) history.fetchWindow() * SnapshotFile.CHUNK_BYTES;
-                askedBytes += SnapshotFile.CHUNK_BYTES) {
-            peers.reply(link, new PeerMessage.FetchSnapshot(id, askedBytes));
+    void onClose(Link link) {
+        if (fetch != null) {
+            fetch.onClose(link);
         }
     }
 
@@ -140,6 +134,7 @@ final class Installer {
         if (partial != null && !isReplacing()) {
             partial.cancel();
             partial = null;
+            fetch = null;
         }
     }
 
@@ -147,14 +142,13 @@ final class Installer {
     void onMessage(Link link, PeerMessage message) {
         if (message instanceof PeerMessage.SnapshotPiece piece) {
             onPiece(link, piece);
-        } else if (message instanceof PeerMessage.FetchSnapshot fetch) {
-            snapshots.read(fetch.id(), fetch.offset(), bytes -> {
+        } else if (message instanceof PeerMessage.FetchSnapshot asked) {
+            snapshots.read(asked.id(), asked.offset(), bytes -> {
                 replaceIfDamaged();
                 peers.reply(
                         link,
                         new PeerMessage.SnapshotPiece(
-                                fetch.id(),
-                                fetch.offset(),
+                                asked.id(), asked.offset(),
                                 bytes.isEmpty(),
                                 bytes.orElseGet(() -> new UnsafeBuffer(new byte[0]))));
             });
@@ -172,27 +166,19 @@ final class Installer {
 
     private void onPiece(Link link, PeerMessage.SnapshotPiece piece) {
         Snapshots.Partial file = partial;
-        if (file == null
-                || isReplacing()
-                || !link.equals(source)
-                || piece.id() != id
-                || piece.offset() != file.size()) {
+        if (file == null || fetch == null || !fetch.isNext(link, piece)) {
             return;
         }
         movedNs = platform.nanoTime();
         if (piece.gone()) {
             abandon();
-        } else if (piece.bytes().capacity() == 0) {
-            file.finish(() -> install(link, file));
         } else {
-            file.append(ByteBuffer.wrap(Writer.copyOf(piece.bytes()).byteArray()), () -> fetch(link, file.size()));
+            long id = fetch.id();
+            fetch.onPiece(piece, () -> install(link, id, file));
         }
     }
 
-    private void install(Link link, Snapshots.Partial file) {
-        if (restored != null) {
-            return;
-        }
+    private void install(Link link, long id, Snapshots.Partial file) {
         applier.settle();
         Snapshot snapshot;
         try {
@@ -215,9 +201,10 @@ final class Installer {
             history.restartAfter(snapshot);
             restored = null;
             partial = null;
+            fetch = null;
             // The leader counts on no follower that is fetching, and need not wait for its next heartbeat to know
             // better.
-            peers.reply(link, new PeerMessage.Ack(history.term(), 0, snapshot.index(), 0, history.standing(), 0, 0, 0));
+            peers.reply(requireNonNull(offerer), new PeerMessage.Ack(history.term(), 0, snapshot.index(), 0, history.standing(), 0, 0, 0));
             platform.log("installed a snapshot at " + snapshot.index());
         });
     }

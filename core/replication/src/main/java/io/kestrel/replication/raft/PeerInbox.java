@@ -88,6 +88,7 @@ public final class PeerInbox {
             if (requireNonNull(callers.get(each)).pair == gone.pair) {
                 callers.remove(each);
                 each.close();
+                installer.onClose(each);
                 if (roles.current() instanceof Follower follower && follower.onClose(each) && !stopped) {
                     voter.onLeaderLost();
                 }
@@ -177,7 +178,7 @@ public final class PeerInbox {
             // Requests for votes wait behind lessons, and their sender gives up a link that stays silent.
             peers.reply(link, new PeerMessage.Ping(true));
             if (!roles.hasLeader() && accept(sender, link, lesson.term())) {
-                ((Follower) roles.current()).onLesson(link, lesson);
+                ((Follower) roles.current()).onLesson(from, link, lesson);
             }
         } else if (message instanceof PeerMessage.SnapshotPiece
                 || message instanceof PeerMessage.FetchSnapshot

@@ -162,9 +162,13 @@ public sealed interface PeerMessage {
     @Tag(6)
     record Mismatch(long term, long attempt, long index, long indexTerm) implements PeerMessage {}
 
-    /** The heartbeat for a follower that needs a snapshot. */
+    /**
+     * The heartbeat for a follower that needs a snapshot.
+     *
+     * @param logAfterIndex the leader has the log after this entry, so any snapshot from there on would do as well
+     */
     @Tag(7)
-    record OfferSnapshot(long term, long round, long id, long index, long indexTerm) implements PeerMessage {}
+    record OfferSnapshot(long term, long round, long id, long index, long indexTerm, @Since(7) long logAfterIndex) implements PeerMessage {}
 
     @Tag(8)
     record FetchSnapshot(long id, long offset) implements PeerMessage {}
@@ -212,6 +216,7 @@ public sealed interface PeerMessage {
      * @param processorPercent how much of the processor time that it wants it gets; zero if that is not known
      * @param applyingPercent how much of its time goes on applying; likewise
      * @param zoneRank by its own file, from 1 for the zone that leaders prefer; zero if it does not ask for the lead
+     * @param fetchingIndex that of the snapshot that it is fetching, from any member; or zero
      */
     @Tag(16)
     record Fitness(
@@ -223,9 +228,10 @@ public sealed interface PeerMessage {
             @Since(5) int processorPercent,
             @Since(5) int applyingPercent,
             @Since(5) int zoneRank,
-            @Since(6) boolean diskStuck)
+            @Since(6) boolean diskStuck,
+            @Since(7) long fetchingIndex)
             implements PeerMessage {
-        static final Fitness UNKNOWN = new Fitness(-1, 0, 0, Pressure.NONE, false, 0, 0, 0, false);
+        static final Fitness UNKNOWN = new Fitness(-1, 0, 0, Pressure.NONE, false, 0, 0, 0, false, 0);
     }
 
     /**

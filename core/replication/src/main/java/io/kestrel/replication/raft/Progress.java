@@ -150,9 +150,12 @@ final class Progress {
         if (hasLoadedSnapshot()) {
             return restoredIndex;
         }
-        return needsSnapshot()
-                ? history.snapshots.valid().index()
-                : Math.max(log.baseIndex(), Math.max(syncedIndex, foundIndex));
+        if (!needsSnapshot()) {
+            return Math.max(log.baseIndex(), Math.max(syncedIndex, foundIndex));
+        }
+        return isContinued(fitness.fetchingIndex())
+                ? fitness.fetchingIndex()
+                : history.snapshots.valid().index();
     }
 
     boolean isWorthKeepingFor(long nowNs) {
@@ -168,9 +171,13 @@ final class Progress {
         return needsSnapshot() && !hasLoadedSnapshot();
     }
 
-    /** Only one that this leader's log continues is of any use. It may be an earlier leader's. */
     private boolean hasLoadedSnapshot() {
-        return restoredIndex > 0 && restoredIndex >= log.baseIndex();
+        return isContinued(restoredIndex);
+    }
+
+    /** Only a snapshot that this leader's log continues is of any use. It may be an earlier leader's. */
+    private boolean isContinued(long snapshotIndex) {
+        return snapshotIndex > 0 && snapshotIndex >= log.baseIndex();
     }
 
     void onAck(PeerMessage.Ack ack, long nowNs) {
@@ -272,7 +279,7 @@ final class Progress {
             peers.ask(
                     name,
                     new PeerMessage.OfferSnapshot(
-                            history.term(), leaderRound, snapshot.id(), snapshot.index(), snapshot.term()));
+                            history.term(), leaderRound, snapshot.id(), snapshot.index(), snapshot.term(), log.baseIndex()));
         } else {
             // Its stamp was made before it arrived, so this errs towards the past.
             send(

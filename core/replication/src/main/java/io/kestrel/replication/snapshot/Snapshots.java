@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class Snapshots {
     private record Piece(Optional<DirectBuffer> bytes, boolean sound) {
         static final Piece ABSENT = new Piece(Optional.empty(), false);
+
+        /** Only the last is short. */
+        boolean isFull() {
+            return bytes.isPresent() && bytes.get().capacity() == SnapshotFile.CHUNK_BYTES;
+        }
     }
 
     private final Platform platform;
@@ -38,6 +43,7 @@ public final class Snapshots {
     private boolean readingImage;
     private WritePace pace;
     private long restedNs;
+    private long fetchedUntilNs;
     private @Nullable Runnable nextChunk;
 
     /** Identifies the one job that may write the partial file. Replacing it cancels that job. */
@@ -60,6 +66,7 @@ public final class Snapshots {
         this.machine = machine;
         this.pace = new WritePace(platform);
         this.restedNs = platform.nanoTime();
+        this.fetchedUntilNs = restedNs;
         if (disk.list().contains(SnapshotFile.VALID)) {
             try {
                 valid = SnapshotFile.restore(disk, SnapshotFile.VALID, settings, machine, parityOnDisk::add);
@@ -108,6 +115,11 @@ public final class Snapshots {
     /** Whether as long has passed since the last snapshot as it took. */
     public boolean hasRested() {
         return platform.nanoTime() - restedNs >= 0;
+    }
+
+    /** Whether a member has lately asked for a piece of the valid snapshot. It may have begun while this node led. */
+    public boolean isBeingFetched() {
+        return platform.nanoTime() - fetchedUntilNs < 0;
     }
 
     /** Has the snapshot that is being taken go on at full speed. */
@@ -214,6 +226,7 @@ public final class Snapshots {
             if (!piece.sound) {
                 onDamage(id);
             }
+            fetchedUntilNs = platform.nanoTime() + (piece.isFull() ? settings.stuckDiskNs() : 0);
             done.accept(piece.bytes);
         });
     }

@@ -23,7 +23,7 @@ class StaminaTest {
     void aLeaderIsOutdoneOnlyIfItLaboursThroughoutAndTheFollowerNever(String leader, String follower, boolean outdone) {
         Stamina own = after(leader);
         var theirs = new PeerMessage.Fitness(
-                1, 0, 0, Pressure.NONE, false, 0, after(follower).applyingPercent(), 0, false);
+                1, 0, 0, Pressure.NONE, false, 0, after(follower).applyingPercent(), 0, false, 0);
 
         assertThat(own.isLabouring() && own.isMuchQuicker(theirs)).isEqualTo(outdone);
         assertThat(own.isMuchQuicker(PeerMessage.Fitness.UNKNOWN)).isFalse();

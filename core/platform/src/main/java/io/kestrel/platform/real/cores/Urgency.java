@@ -1,5 +1,6 @@
 package io.kestrel.platform.real.cores;
 
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -48,6 +49,20 @@ public enum Urgency {
     /** Applies to the calling thread, and to those that it starts. Its nice value is relative to the thread's own. */
     public void assume() {
         ifEnabled(this::ask);
+    }
+
+    /** Makes threads that assume it, and that keep no process alive. */
+    public ThreadFactory daemons(String name) {
+        return work -> {
+            Thread thread = new Thread(
+                    () -> {
+                        assume();
+                        work.run();
+                    },
+                    name);
+            thread.setDaemon(true);
+            return thread;
+        };
     }
 
     /** The same for every thread of the process, Java's own included, so that its collector and compilers outrank none of the others. */

@@ -1,5 +1,8 @@
 package io.kestrel.platform.real.disk;
 
+import io.kestrel.platform.real.cores.Urgency;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -17,11 +20,16 @@ import java.util.Map;
 /**
  * Frees the blocks of a large file in steps. Freeing a gigabyte at once holds up every sync on the disk for some 60 ms.
  * A file that this process still has open, or that has another name, is left for the kernel to free.
+ *
+ * <p>The steps can take many seconds, and nothing depends on them. So they are no worker's job, which would pass for a
+ * stuck disk.
  */
 final class Reclaimer {
     static final long STEP_BYTES = 4 << 20;
 
     private record Opened(Path file, FileChannel channel) {}
+
+    static final Executor BACKGROUND = Executors.newSingleThreadExecutor(Urgency.BACKGROUND.daemons("reclaimer"));
 
     private final List<Opened> opened = new ArrayList<>();
 
@@ -38,13 +46,28 @@ final class Reclaimer {
             removal.run();
             return;
         }
-        try (FileChannel nameless = FileChannel.open(file, WRITE)) {
+        FileChannel nameless = FileChannel.open(file, WRITE);
+        boolean handedOver = false;
+        try {
             if (removeAndCheckUnused(file, removal)) {
                 sync.run();
-                for (long size = nameless.size() - STEP_BYTES; size > 0; size -= STEP_BYTES) {
-                    nameless.truncate(size).force(false);
-                }
+                BACKGROUND.execute(() -> cutDown(nameless));
+                handedOver = true;
             }
+        } finally {
+            if (!handedOver) {
+                nameless.close();
+            }
+        }
+    }
+
+    private static void cutDown(FileChannel nameless) {
+        try (nameless) {
+            for (long size = nameless.size() - STEP_BYTES; size > 0; size -= STEP_BYTES) {
+                nameless.truncate(size).force(false);
+            }
+        } catch (IOException ignored) {
+            // Closing has freed the rest, and a disk that fails will fail the log too.
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.platform.real.disk;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.platform.Disk;
@@ -24,12 +25,20 @@ class ReclaimerTest {
     }
 
     @Test
-    void aReplacedFileIsCutDown() throws IOException {
+    void aReplacedFileIsCutDownAndNobodyWaitsForThat() throws IOException {
+        CompletableFuture<?> slowDisk = new CompletableFuture<>();
+        Reclaimer.BACKGROUND.execute(slowDisk::join);
         try (FileDisk disk = FileDisk.lock(folder);
                 FileChannel unknownToTheDisk = FileChannel.open(folder.resolve("old"))) {
             disk.rename("new", "old");
-            assertThat(unknownToTheDisk.size()).isEqualTo(Reclaimer.STEP_BYTES);
             assertThat(folder.resolve("old")).hasSize(1);
+            assertThat(unknownToTheDisk.size()).isEqualTo(LARGE_BYTES);
+
+            slowDisk.complete(null);
+            awaitReclaiming();
+            assertThat(unknownToTheDisk.size()).isEqualTo(Reclaimer.STEP_BYTES);
+        } finally {
+            slowDisk.complete(null);
         }
     }
 
@@ -38,6 +47,7 @@ class ReclaimerTest {
         try (FileDisk disk = FileDisk.lock(folder);
                 Disk.File download = disk.open("old")) {
             disk.rename("new", "old");
+            awaitReclaiming();
             assertThat(download.size()).isEqualTo(LARGE_BYTES);
         }
     }
@@ -48,6 +58,11 @@ class ReclaimerTest {
         try (FileDisk disk = FileDisk.lock(folder)) {
             disk.delete("old");
         }
+        awaitReclaiming();
         assertThat(kept).hasSize(LARGE_BYTES);
+    }
+
+    private static void awaitReclaiming() {
+        CompletableFuture.runAsync(() -> {}, Reclaimer.BACKGROUND).join();
     }
 }
