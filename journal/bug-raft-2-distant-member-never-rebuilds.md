@@ -16,7 +16,7 @@ Found by a model that tested replication, on real processes behind a delay line.
 
 `RecoveryTest.anEmptyDiskIsRefilledFromASnapshotBeforeItVotes` took about all of its 20 s on a slow disk, and passed or failed as other changes shifted its draws. Each fetched segment had a sync of the folder to itself. They now share one.
 
-**What is left.** A new leader offers its own snapshot, so an election still restarts a fetch that has not yet loaded one.
+**What was left.** A new leader offered its own snapshot, so an election restarted a fetch that had not yet loaded one. [That is fixed too](bug-rebuild-restarted-by-each-leader.md).
 
 **Cost.** A fetch that meets several silent peers turns to the next one later. Nothing on an order's path.
 

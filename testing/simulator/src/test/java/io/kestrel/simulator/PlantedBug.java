@@ -151,6 +151,16 @@ enum PlantedBug {
             "if (fetch != null && fetch.goesOnDespite(offer, logAfterIndex))",
             "if (fetch != null && fetch.id() == offer.id() && fetch.goesOnDespite(offer, logAfterIndex))",
             () -> new TwoTutorsTest().aVoterThatTwoCandidatesOfferTheirSnapshotsFetchesOne()),
+    NEW_LEADER_DROPS_THE_LOG_THAT_A_FETCH_NEEDS(
+            "replication/raft/Progress",
+            "isContinued(fitness.fetchingIndex())",
+            "false",
+            () -> new LongFetchTest().aNewLeaderKeepsItsLogForAFetchFromTheOldOne()),
+    EACH_LEADER_RESTARTS_THE_FETCH(
+            "replication/raft/SnapshotFetch",
+            "index() < logAfterIndex",
+            "true",
+            () -> new LongFetchTest().itGoesOnFromTheSameMemberAfterEachChangeOfLeader()),
     LONG_COMMAND_HELD_TO_ITS_END(
             "replication/raft/Applier",
             "agreedDelivery > 0",

@@ -11,6 +11,9 @@ interface Drill {
     /** Runs once the cluster's folders exist, before any node starts. */
     default void equip(Rig rig) throws IOException {}
 
+    /** Runs once the nodes have been started, before the tape. */
+    default void stock(Rig rig) throws IOException {}
+
     /** Runs while the tape plays, and leaves every node running. The tape ends soon after it returns. */
     void play(Rig rig) throws IOException;
 

@@ -27,6 +27,11 @@ final class DrillPlan {
     /** How long the drill expects to take. The tape is longer, for slow machines, and is cut when the drill ends. */
     int seconds = 20;
 
+    /** More orders, which are placed in the tape's first seconds and do not trade. */
+    int resting;
+
+    int restingSeconds;
+
     /** Whether replicas are reached through a {@link Relay}. */
     boolean relayed;
 
@@ -86,6 +91,6 @@ final class DrillPlan {
     Tape toTape() {
         int spareSeconds = Math.max(20, Math.min(300, SPARE_REQUESTS / rate));
         return editTape.apply(Generator.generate(
-                new Workload(mix, rate, seconds + spareSeconds, 2, INSTRUMENTS, accounts(), false, 1)));
+                new Workload(mix, rate, seconds + spareSeconds, 2, INSTRUMENTS, accounts(), false, 1), resting, restingSeconds));
     }
 }

@@ -62,6 +62,11 @@ public final class Drills {
                     "Every node loses power, the second time with old disks.",
                     WHOLE,
                     target -> new PowerCut()),
+            plain(
+                    "large-state",
+                    "Restarts and a rebuild are timed with a million accounts and two million orders.",
+                    List.of("oms-1", "matching-1"),
+                    LargeState::new),
             onDisk("full-disk", "A leader's disk fills.", FailingDisk.Trouble.FULL),
             onDisk("failed-sync", "A leader's writes and syncs fail.", FailingDisk.Trouble.FAILED),
             onDisk("stuck-sync", "A leader's syncs never return.", FailingDisk.Trouble.STUCK),

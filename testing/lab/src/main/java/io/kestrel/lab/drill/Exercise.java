@@ -34,6 +34,7 @@ public record Exercise(String name, String summary, List<String> targets, Need n
                 Rig rig = new Rig(scratch.cluster(), plan, evidence)) {
             chosen.equip(rig);
             Waiting.forResult(scratch.inBackground("start", () -> rig.start(rig.everyNode())));
+            chosen.stock(rig);
             Trial.Findings findings = new Trial(scratch, tape, log)
                     .allow(plan.refusals)
                     .endWithScript()
