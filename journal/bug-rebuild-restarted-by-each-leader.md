@@ -31,9 +31,9 @@ Members' snapshots differ even at one index, because the order of their runs dep
 An offer now says where the offerer's log starts. A fetch goes on if its snapshot reaches that log, the era is the same, and the source has sent something within 2 s. The fetcher tells the new leader its index, so that the log
 after it is kept. A former leader puts off replacing a file that is being read. The rule that candidates' offers did not displace each other was a special case of this, and is gone.
 
-Only the loss of the source now restarts a copy.
+Only the loss of the source now restarts a copy. If that also leaves no majority, the copy waits for a leader: a candidate that cannot win teaches nobody, and trading waits for the lost member in any case.
 
 **Found on the way.** The window was counted from the bytes received, not from those written. With more than one piece in flight, a disk slower than the link let pieces pile up on the heap without limit.
 
-**Tests.** `LongFetchTest.itGoesOnFromTheSameMemberAfterEachChangeOfLeader`, `aNewLeaderKeepsItsLogForAFetchFromTheOldOne` and `itTurnsToTheNewLeaderIfTheOldOneHasFrozen`;
+**Tests.** `LongFetchTest.itGoesOnFromTheSameMemberAfterEachChangeOfLeader`, `aNewLeaderKeepsItsLogForAFetchFromTheOldOne` and `itTurnsToTheNewLeaderIfTheOldOneFallsSilent`;
 `ReclaimerTest.aReplacedFileIsCutDownAndNobodyWaitsForThat`. `kestrel drill large-state` has both at size.

@@ -91,14 +91,12 @@ class LongFetchTest {
     }
 
     @Test
-    void itTurnsToTheNewLeaderIfTheOldOneHasFrozen() {
+    void itTurnsToTheNewLeaderIfTheOldOneFallsSilent() {
         awaitFetch();
         scenario.handOver(scenario.peersOf(leader).get(1));
-        leader.host().pause();
+        scenario.world.network().cut(List.of(leader.host()), List.of(empty.host()));
         empty.host().disk().setSlow(false);
 
-        scenario.awaitLog(empty, "installed a snapshot");
-        leader.host().resume();
         scenario.awaitLog(empty, "readmitted");
     }
 
