@@ -28,8 +28,9 @@ Members' snapshots differ even at one index, because the order of their runs dep
 | Fetch from a follower, which no election disturbs | Its snapshot may hold what a forced admission gave up, or lie before the leader's log. The leader would have to vouch for it |
 | **Stay with the first source** | Any node already serves its file in any role |
 
-An offer now says where the offerer's log starts. A fetch goes on if its snapshot reaches that log, the era is the same, and the source has sent something within 2 s. The fetcher tells the new leader its index, so that the log
-after it is kept. A former leader puts off replacing a file that is being read. The rule that candidates' offers did not displace each other was a special case of this, and is gone.
+An offer now says where the offerer's log starts. A fetch goes on if its snapshot reaches that log, the era is the same, and the source has sent something within 2 s. The fetcher tells the leader its index, and heartbeats pass that on, so that every member
+keeps the log after it (`RebuildNeed`). At first only the leader did, and a follower that took a snapshot just before it was elected restarted the copy all the same.
+ A former leader puts off replacing a file that is being read. The rule that candidates' offers did not displace each other was a special case of this, and is gone.
 
 Only the loss of the source now restarts a copy. If that also leaves no majority, the copy waits for a leader: a candidate that cannot win teaches nobody, and trading waits for the lost member in any case.
 

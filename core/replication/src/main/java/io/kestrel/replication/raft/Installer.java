@@ -1,17 +1,16 @@
 package io.kestrel.replication.raft;
 
 import static java.util.Objects.requireNonNull;
-import io.kestrel.replication.ReplicaSettings;
+
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Eras;
-import io.kestrel.protocol.Writer;
+import io.kestrel.replication.ReplicaSettings;
 import io.kestrel.replication.snapshot.Snapshot;
 import io.kestrel.replication.snapshot.SnapshotFile;
 import io.kestrel.replication.snapshot.Snapshots;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,13 @@ final class Installer {
 
     private boolean rewinding;
 
-    Installer(Platform platform, ReplicaSettings settings, History history, Peers peers, Applier applier, Compactor compactor) {
+    Installer(
+            Platform platform,
+            ReplicaSettings settings,
+            History history,
+            Peers peers,
+            Applier applier,
+            Compactor compactor) {
         this.platform = platform;
         this.settings = settings;
         this.history = history;
@@ -148,7 +153,8 @@ final class Installer {
                 peers.reply(
                         link,
                         new PeerMessage.SnapshotPiece(
-                                asked.id(), asked.offset(),
+                                asked.id(),
+                                asked.offset(),
                                 bytes.isEmpty(),
                                 bytes.orElseGet(() -> new UnsafeBuffer(new byte[0]))));
             });
@@ -204,7 +210,9 @@ final class Installer {
             fetch = null;
             // The leader counts on no follower that is fetching, and need not wait for its next heartbeat to know
             // better.
-            peers.reply(requireNonNull(offerer), new PeerMessage.Ack(history.term(), 0, snapshot.index(), 0, history.standing(), 0, 0, 0));
+            peers.reply(
+                    requireNonNull(offerer),
+                    new PeerMessage.Ack(history.term(), 0, snapshot.index(), 0, history.standing(), 0, 0, 0));
             platform.log("installed a snapshot at " + snapshot.index());
         });
     }

@@ -116,6 +116,7 @@ public sealed interface PeerMessage {
      * @param digestIndex the command after which the sender had the {@linkplain io.kestrel.replication.digest.Trail quick digest}, or 0
      * @param unhurried the follower is a {@linkplain Spares spare}, and need not sync until an append without this comes
      * @param vouched a majority had that digest
+     * @param rebuildIndex a member that is being rebuilt will need the log after this entry; or 0
      */
     @Tag(4)
     record Append(
@@ -133,7 +134,8 @@ public sealed interface PeerMessage {
             @Since(5) long digestIndex,
             @Since(5) long digest,
             @Since(5) boolean unhurried,
-            @Since(6) boolean vouched)
+            @Since(6) boolean vouched,
+            @Since(7) long rebuildIndex)
             implements PeerMessage {
         static final long UNPROVED = Long.MIN_VALUE;
     }
@@ -168,7 +170,13 @@ public sealed interface PeerMessage {
      * @param logAfterIndex the leader has the log after this entry, so any snapshot from there on would do as well
      */
     @Tag(7)
-    record OfferSnapshot(long term, long round, long id, long index, long indexTerm, @Since(7) long logAfterIndex) implements PeerMessage {}
+    record OfferSnapshot(
+            long term,
+            long round,
+            long id,
+            long index,
+            long indexTerm,
+            @Since(7) long logAfterIndex) implements PeerMessage {}
 
     @Tag(8)
     record FetchSnapshot(long id, long offset) implements PeerMessage {}

@@ -279,7 +279,12 @@ final class Progress {
             peers.ask(
                     name,
                     new PeerMessage.OfferSnapshot(
-                            history.term(), leaderRound, snapshot.id(), snapshot.index(), snapshot.term(), log.baseIndex()));
+                            history.term(),
+                            leaderRound,
+                            snapshot.id(),
+                            snapshot.index(),
+                            snapshot.term(),
+                            log.baseIndex()));
         } else {
             // Its stamp was made before it arrived, so this errs towards the past.
             send(
@@ -359,6 +364,7 @@ final class Progress {
                         toldDigestIndex,
                         agreement.trail.digestAt(toldDigestIndex),
                         unhurried,
-                        agreement.vouchesTo(name)));
+                        agreement.vouchesTo(name),
+                        history.rebuild.saidIndex()));
     }
 }

@@ -106,7 +106,11 @@ final class SnapshotFetch {
     }
 
     private void ask() {
-        for (; link != null && !ended && askedBytes < writtenBytes + (long) settings.fetchWindow() * SnapshotFile.CHUNK_BYTES; askedBytes += SnapshotFile.CHUNK_BYTES) {
+        for (;
+                link != null
+                        && !ended
+                        && askedBytes < writtenBytes + (long) settings.fetchWindow() * SnapshotFile.CHUNK_BYTES;
+                askedBytes += SnapshotFile.CHUNK_BYTES) {
             peers.reply(link, new PeerMessage.FetchSnapshot(id(), askedBytes));
         }
     }

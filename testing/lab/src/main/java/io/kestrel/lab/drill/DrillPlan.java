@@ -91,6 +91,8 @@ final class DrillPlan {
     Tape toTape() {
         int spareSeconds = Math.max(20, Math.min(300, SPARE_REQUESTS / rate));
         return editTape.apply(Generator.generate(
-                new Workload(mix, rate, seconds + spareSeconds, 2, INSTRUMENTS, accounts(), false, 1), resting, restingSeconds));
+                new Workload(mix, rate, seconds + spareSeconds, 2, INSTRUMENTS, accounts(), false, 1),
+                resting,
+                restingSeconds));
     }
 }

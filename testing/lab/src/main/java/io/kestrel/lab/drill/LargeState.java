@@ -1,12 +1,12 @@
 package io.kestrel.lab.drill;
 
-import io.kestrel.protocol.Capacity;
 import io.kestrel.lab.bench.Trial;
 import io.kestrel.lab.check.Stage;
 import io.kestrel.lab.check.Waits;
 import io.kestrel.lab.tape.Workload;
 import io.kestrel.operations.Maintenance;
 import io.kestrel.operations.Venue;
+import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.OmsChange;
 import java.io.IOException;
 import java.time.Duration;
@@ -143,8 +143,10 @@ final class LargeState implements Drill {
     public void judge(Rig rig, Trial.Findings findings) {
         rig.evidence.add(
                 "an answer's p99 was %,d us before the leader's snapshot, and %,d us in its %,d ms",
-                Waits.of(findings.record(), Stage.ANSWER, quietUs, snapshotStartUs).p99Us(),
-                Waits.of(findings.record(), Stage.ANSWER, snapshotStartUs, snapshotEndUs).p99Us(),
+                Waits.of(findings.record(), Stage.ANSWER, quietUs, snapshotStartUs)
+                        .p99Us(),
+                Waits.of(findings.record(), Stage.ANSWER, snapshotStartUs, snapshotEndUs)
+                        .p99Us(),
                 (snapshotEndUs - snapshotStartUs) / 1_000);
     }
 

@@ -1,12 +1,10 @@
 package io.kestrel.platform.real.disk;
 
-import io.kestrel.platform.real.cores.Urgency;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kestrel.platform.Worker;
+import io.kestrel.platform.real.cores.Urgency;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -16,6 +14,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /**
  * Frees the blocks of a large file in steps. Freeing a gigabyte at once holds up every sync on the disk for some 60 ms.
