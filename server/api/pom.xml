@@ -6,5 +6,6 @@
   <description>The HTTP API: markets, accounts' history and the back office</description>
   <dependencies>
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-monitoring</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-websocket</artifactId><version>${project.version}</version></dependency>
   </dependencies>
 </project>

@@ -23,6 +23,8 @@ public enum Feature {
     BOUNDING_MARKET_BUYS(7, "bounding what a market buy freezes"),
     GUESSED_DATES(7, "marking the date as a guess"),
     EXPIRING_BY_LATEST_DATE(7, "expiring orders by the latest possible date"),
+    SHARED_ACCOUNTS(7, "sharing an account"),
+    NAMING_THE_FINEST_LOT(7, "naming the finest lot in a refusal"),
     ;
 
     private final int since;

@@ -1,6 +1,9 @@
 package io.kestrel.protocol;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.shared.RequestName;
+import io.kestrel.protocol.shared.SharedRequest;
+import io.kestrel.protocol.shared.TradeKey;
 import java.util.List;
 
 /** An order-management group's commands and queries. Any of them may be answered with {@link OmsReply.Failed}. */
@@ -201,6 +204,37 @@ public sealed interface OmsCall {
     /** Before a forced admission of matching, whose survivor's receipts end at {@code held}. Answered with {@link OmsReply.ReceiptsAfter}. */
     @Tag(211)
     record GetReceiptsAfter(int matchingGroup, Position held) implements Query {}
+
+    /**
+     * From a gateway or an API. It may be sent any number of times, and with no requests, to learn the date. Answered with {@link
+     * OmsReply.SharedAnswers}.
+     *
+     * @param tickMs with {@code term}: the leader fills them in, as for a gateway's batch
+     */
+    @Tag(240)
+    record SubmitShared(List<SharedRequest> requests, long tickMs, long term) implements OmsCall {
+        /** So many fit the frame that an API may send. */
+        public static final int MAX_REQUESTS = 96;
+
+        public SubmitShared(List<SharedRequest> requests) {
+            this(requests, 0, 0);
+        }
+    }
+
+    /** Answered with {@link OmsReply.SharedAnswers}, which then has no dates. */
+    @Tag(241)
+    record GetSharedAnswers(List<RequestName> requests) implements Query {
+        /** So many fit a query. */
+        public static final int MAX_REQUESTS = 160;
+    }
+
+    /** Answered with {@link OmsReply.SharedOrder}. */
+    @Tag(242)
+    record GetSharedOrder(RequestName name) implements Query {}
+
+    /** Whether a trade key may share its account, and where its reports would start. Answered with {@link OmsReply.Watch}. */
+    @Tag(243)
+    record GetSharing(TradeKey key) implements Query {}
 
     /** Answered with {@link OmsReply.Claims}. */
     @Tag(210)

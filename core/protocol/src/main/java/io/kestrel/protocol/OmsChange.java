@@ -228,6 +228,14 @@ public sealed interface OmsChange {
     @Tag(163)
     record SeedLastPrices(List<LastPrice> prices, boolean more) implements OmsChange, SinceRules6 {}
 
+    /**
+     * A shared account trades by {@link OmsCall.SubmitShared}, and takes no login. Either way, whoever traded the other way is shut out.
+     *
+     * @param forgetsFuture lets it trade again after the date has been set back, although IDs from before that could be used twice
+     */
+    @Tag(240)
+    record SetShared(int account, boolean shared, boolean forgetsFuture) implements OmsChange {}
+
     /** In ticks. */
     record LastPrice(int instrument, long price) {}
 
@@ -241,6 +249,8 @@ public sealed interface OmsChange {
             return Optional.of("delist " + relist.instrument());
         } else if (this instanceof StopAccount stop) {
             return Optional.of("stop " + stop.account());
+        } else if (this instanceof SetShared mode) {
+            return Optional.of("mode " + mode.account());
         } else if (this instanceof SetLimits limits) {
             return Optional.of("limits " + limits.account());
         } else if (this instanceof SetCapacity capacity) {

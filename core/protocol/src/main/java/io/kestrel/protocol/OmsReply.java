@@ -1,6 +1,9 @@
 package io.kestrel.protocol;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.shared.ClosedOrder;
+import io.kestrel.protocol.shared.OrderFees;
+import io.kestrel.protocol.shared.SharedAnswer;
 import java.util.List;
 import java.util.Locale;
 
@@ -56,7 +59,11 @@ public sealed interface OmsReply {
     /** Results that a restore has passed over. Whatever trades the group had made of them are undone. */
     record LostResults(int matchingGroup, long afterId, long throughId) {
         public boolean include(Trade trade) {
-            return trade.matchingGroup == matchingGroup && afterId < trade.resultId && trade.resultId <= throughId;
+            return include(trade.matchingGroup, trade.resultId);
+        }
+
+        public boolean include(int itsGroup, long resultId) {
+            return itsGroup == matchingGroup && afterId < resultId && resultId <= throughId;
         }
     }
 
@@ -344,6 +351,31 @@ public sealed interface OmsReply {
             return new Recorded.Point(life, lastId);
         }
     }
+
+    /**
+     * The answers to the first so many requests, in their order. Any others have not been looked at.
+     *
+     * @param timeMs the venue's date
+     * @param floorMs no account takes a new ID of this date or an earlier one
+     */
+    @Tag(240)
+    record SharedAnswers(List<SharedAnswer> answers, long timeMs, long floorMs) implements OmsReply {}
+
+    /**
+     * What the group remembers of an ID. If that has entered an order, the order is either {@code open} or {@code closed}.
+     *
+     * @param isOrder whether its request was a new order or a replace
+     * @param mayBeForgotten whether it is so old that an unknown ID may have been used
+     */
+    @Tag(241)
+    record SharedOrder(
+            SharedAnswer answer,
+            boolean isOrder,
+            List<Order> open,
+            List<ClosedOrder> closed,
+            OrderFees fees,
+            boolean mayBeForgotten)
+            implements OmsReply {}
 
     /** Who did what. {@code error} is empty unless the change failed. */
     record AuditEntry(long number, long timeMs, Identity by, String action, String error) {}

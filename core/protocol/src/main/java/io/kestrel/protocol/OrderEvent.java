@@ -1,5 +1,7 @@
 package io.kestrel.protocol;
 
+import static io.kestrel.codegen.Wire.Presence.ADDED;
+
 import io.kestrel.codegen.Head;
 import io.kestrel.codegen.Wire;
 import io.kestrel.codegen.WireMessage;
@@ -93,6 +95,45 @@ public final class OrderEvent {
     /** The code of a {@link CancelReason}. */
     @Wire(at = 14, in = "CANCELLED", size = Wire.Size.SMALL)
     public int reason;
+
+    /**
+     * With the next four, only in the last result of a shared account's order: its {@link io.kestrel.protocol.shared.RequestId}, its
+     * improvement as in a {@link Report}, and its {@link io.kestrel.protocol.shared.OrderFees}.
+     */
+    @Wire(
+            at = 15,
+            in = {"FILL", "CANCELLED", "MISSED"},
+            presence = ADDED,
+            size = Wire.Size.WIDE)
+    public long idHigh;
+
+    @Wire(
+            at = 16,
+            in = {"FILL", "CANCELLED", "MISSED"},
+            presence = ADDED,
+            size = Wire.Size.WIDE)
+    public long idLow;
+
+    @Wire(
+            at = 17,
+            in = {"FILL", "CANCELLED", "MISSED"},
+            presence = ADDED,
+            size = Wire.Size.WIDE)
+    public long improvement;
+
+    @Wire(
+            at = 18,
+            in = {"FILL", "CANCELLED", "MISSED"},
+            presence = ADDED,
+            size = Wire.Size.WIDE)
+    public long fee;
+
+    @Wire(
+            at = 19,
+            in = {"FILL", "CANCELLED", "MISSED"},
+            presence = ADDED,
+            size = Wire.Size.WIDE)
+    public long rebate;
 
     public void write(Writer out) {
         OrderEventWire.write(this, out);

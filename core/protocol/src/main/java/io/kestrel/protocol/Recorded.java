@@ -13,7 +13,7 @@ public sealed interface Recorded {
      * The time of the requests that follow, and then the tick that their deadlines go by, if that differs.
      *
      * <p>A lower first byte is a request's {@link Outcome}. The key follows: twice its serial, or for a broker's one more and its first and last account. Then come the matching group and the {@link #PLACES place} that the
-     * request was sent to or else two zeros, and then the {@link Request} as it came.
+     * request was sent to or else two zeros, and then the {@link Request} as it came. A shared account's is followed by the two halves of its ID.
      */
     int TIME = 128;
 

@@ -157,6 +157,9 @@ public final class Rights {
                 || call instanceof OmsCall.KeepConsumers) {
             return NODES;
         }
+        if (call instanceof OmsCall.SubmitShared) {
+            return GATEWAYS.and(API);
+        }
         if (call instanceof OmsCall.MarkDate) {
             return NOBODY;
         }
@@ -176,6 +179,9 @@ public final class Rights {
                 || call instanceof OmsCall.GetWaiting
                 || call instanceof OmsCall.GetFees
                 || call instanceof OmsCall.GetWatch
+                || call instanceof OmsCall.GetSharing
+                || call instanceof OmsCall.GetSharedAnswers
+                || call instanceof OmsCall.GetSharedOrder
                 || call instanceof OmsCall.GetNumbers
                 || call instanceof OmsCall.GetAccounts) {
             return ACCOUNT_READERS;

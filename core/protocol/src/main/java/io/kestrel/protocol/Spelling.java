@@ -28,6 +28,11 @@ public record Spelling(String symbol, String price, String quantity, String stop
         return new Spelling(symbol, plain(price), plain(quantity), plain(stopPrice));
     }
 
+    /** Whether it is a decimal, and not zero. */
+    public static boolean isPositive(String amount) {
+        return DECIMAL.matcher(amount).matches() && amount.chars().anyMatch(digit -> digit > '0');
+    }
+
     private static String plain(String amount) {
         if (DECIMAL.matcher(amount).matches()) {
             return new BigDecimal(amount).stripTrailingZeros().toPlainString();

@@ -30,6 +30,9 @@ public final class Submission {
     /** Why a login is refused, or a session ended, whose key is from a retired secret. */
     public static final Outcome RETIRED_SECRET = Outcome.EXPIRED;
 
+    /** Likewise, because its account is shared. */
+    public static final Outcome SHARED_ACCOUNT = Outcome.INVALID_OPTIONS;
+
     /** What an item is. */
     public enum Kind {
         REQUEST,

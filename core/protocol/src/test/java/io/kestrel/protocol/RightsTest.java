@@ -14,14 +14,14 @@ class RightsTest {
     private static final String ANY_CALLER = "Call Credit GetMemory GetRules GetStatus Unsubscribe Watch";
     private static final String PUBLIC = " GetAssets GetCapacities GetInstruments GetRevocations GetVenue";
     private static final String ACCOUNTS =
-            " GetAccounts GetBalances GetFees GetNumbers GetOpenOrders GetOrder GetWaiting GetWatch";
+            " GetAccounts GetBalances GetFees GetNumbers GetOpenOrders GetOrder GetWaiting GetWatch GetSharing GetSharedAnswers GetSharedOrder";
 
     @Test
     void aGatewayTradesAndReadsWhatTradersMay() {
         assertSends(
                 Scope.GATEWAY,
                 ANY_CALLER + PUBLIC + ACCOUNTS
-                        + " Vouch GetEnd Submit SubscribeAccounts ChangeAccounts Tick DescribeOrders CompleteClaim GetClaim StoreNotes StoreSaves GetNotes");
+                        + " Vouch GetEnd Submit SubscribeAccounts ChangeAccounts Tick DescribeOrders CompleteClaim GetClaim StoreNotes StoreSaves GetNotes SubmitShared");
         assertReads(Scope.GATEWAY, "reports-1", "book-1");
     }
 
@@ -41,8 +41,10 @@ class RightsTest {
     }
 
     @Test
-    void anApiOnlyReads() {
-        assertSends(Scope.API, ANY_CALLER + PUBLIC + ACCOUNTS + " Vouch CloseDays Describe GetRequestRecord GetBust");
+    void anApiReadsAndTradesOnlyForSharedAccounts() {
+        assertSends(
+                Scope.API,
+                ANY_CALLER + PUBLIC + ACCOUNTS + " Vouch CloseDays Describe GetRequestRecord GetBust SubmitShared");
         assertReads(Scope.API, "book-1");
     }
 

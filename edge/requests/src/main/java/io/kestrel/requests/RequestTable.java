@@ -12,6 +12,7 @@ import io.kestrel.protocol.TimeInForce;
 import io.kestrel.requests.parquet.Column;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The table with a row for each request. docs/operating/requests.md describes its columns. */
@@ -44,6 +45,8 @@ public final class RequestTable {
     public static final Column EXPIRY_MS = TABLE.number("expiry_ms", RISING);
     public static final Column DEADLINE_AFTER_MS = TABLE.interval("deadline_after_ms");
 
+    public static final Column ID_HIGH = TABLE.number("client_order_id_high", RISING);
+    public static final Column ID_LOW = TABLE.number("client_order_id_low", REPEATING);
     public static final List<Column> COLUMNS = TABLE.list();
 
     /** In either table's side. */
@@ -64,6 +67,13 @@ public final class RequestTable {
         return outcome != code(Outcome.TOO_OLD)
                 && outcome != code(Outcome.SKIPS_AHEAD)
                 && outcome != code(Outcome.OTHER_CONTENT);
+    }
+
+    /** Empty if it was accepted, or is pending. */
+    static Optional<Outcome> refusalIn(long[] row) {
+        return Stream.of(Outcome.values())
+                .filter(outcome -> outcome != Outcome.ACCEPTED && code(outcome) == OUTCOME.of(row))
+                .findFirst();
     }
 
     static long code(Outcome outcome) {

@@ -6,6 +6,7 @@ import static io.kestrel.requests.parquet.Column.Form.RISING;
 import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.EveryField;
 import io.kestrel.protocol.OrderEvent;
+import io.kestrel.protocol.shared.RequestId;
 import io.kestrel.requests.parquet.Column;
 import java.util.List;
 
@@ -33,6 +34,11 @@ public final class Results {
     public static final Column OPEN = TABLE.number("open", REPEATING);
     public static final Column FILLED = TABLE.number("filled", REPEATING);
 
+    public static final Column ID_HIGH = TABLE.number(RequestTable.ID_HIGH.name(), RISING);
+    public static final Column ID_LOW = TABLE.number(RequestTable.ID_LOW.name(), REPEATING);
+    public static final Column IMPROVEMENT = TABLE.number("improvement", REPEATING);
+    public static final Column FEE = TABLE.number("fee", REPEATING);
+    public static final Column REBATE = TABLE.number("rebate", REPEATING);
     public static final List<Column> COLUMNS = TABLE.list();
 
     private static final OrderEvent.Kind[] KINDS = OrderEvent.Kind.values();
@@ -41,6 +47,11 @@ public final class Results {
 
     public static OrderEvent.Kind kindOf(long[] row) {
         return KINDS[(int) KIND.of(row) - 1];
+    }
+
+    /** Only the last row of a shared account's order has a valid one. */
+    public static RequestId idOf(long[] row) {
+        return new RequestId(ID_HIGH.of(row), ID_LOW.of(row));
     }
 
     static boolean isCensus(long[] row) {
@@ -75,5 +86,10 @@ public final class Results {
         row[ORDER_PRICE.index()] = event.orderPrice;
         row[OPEN.index()] = event.open;
         row[FILLED.index()] = event.filled;
+        row[ID_HIGH.index()] = event.idHigh;
+        row[ID_LOW.index()] = event.idLow;
+        row[IMPROVEMENT.index()] = event.improvement;
+        row[FEE.index()] = event.fee;
+        row[REBATE.index()] = event.rebate;
     }
 }

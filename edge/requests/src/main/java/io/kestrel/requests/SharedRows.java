@@ -1,6 +1,5 @@
 package io.kestrel.requests;
 
-import io.kestrel.protocol.Outcome;
 import io.kestrel.requests.parquet.Column;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -67,13 +66,10 @@ final class SharedRows {
 
     private boolean areAlike(long[] one, long[] other) {
         return table == PartTable.REQUESTS
-                ? isRefused(one) == isRefused(other) && RequestTable.merge(one, other)
+                ? RequestTable.refusalIn(one).isPresent()
+                                == RequestTable.refusalIn(other).isPresent()
+                        && RequestTable.merge(one, other)
                 : Arrays.equals(one, other);
-    }
-
-    private static boolean isRefused(long[] row) {
-        long outcome = RequestTable.OUTCOME.of(row);
-        return outcome != RequestTable.PENDING && outcome != RequestTable.code(Outcome.ACCEPTED);
     }
 
     /** A part's rows, by account. Unless both parts start alike, only those whose names show where they belong. */

@@ -295,6 +295,8 @@ final class SpooledRows implements Closeable {
         row[RequestTable.MATCHING_GROUP.index()] = in.u8();
         long place = in.varint();
         RequestTable.setTerms(request.read(in), timeMs, numbers.getLong(offsets[at + TIME] + 1), row);
+        row[RequestTable.ID_HIGH.index()] = in.remaining() > 0 ? in.varint() : 0;
+        row[RequestTable.ID_LOW.index()] = in.remaining() > 0 ? in.varint() : 0;
         if (offsets[at + RECEIPT] == 0) {
             row[RequestTable.OUTCOME.index()] =
                     outcome == Outcome.ACCEPTED ? RequestTable.PENDING : RequestTable.code(outcome);

@@ -29,6 +29,18 @@ public final class JsonFields {
         return new JsonFields().become(text);
     }
 
+    /** One whose fields can be taken without taking these. */
+    public JsonFields copy() {
+        JsonFields copy = new JsonFields();
+        System.arraycopy(names, 0, copy.names, 0, count);
+        System.arraycopy(values, 0, copy.values, 0, count);
+        System.arraycopy(numbers, 0, copy.numbers, 0, count);
+        copy.count = count;
+        copy.left = left;
+        copy.fault = fault;
+        return copy;
+    }
+
     /** Becomes another message, in the same memory. */
     JsonFields become(String text) {
         Arrays.fill(values, 0, count, NUMBER);
@@ -47,10 +59,15 @@ public final class JsonFields {
     }
 
     public String type() {
+        return requireSound().text("type");
+    }
+
+    /** Throws unless it is one flat object. */
+    public JsonFields requireSound() {
         if (!fault.isEmpty()) {
             throw new MalformedException(fault);
         }
-        return text("type");
+        return this;
     }
 
     public String peekSymbol() {
@@ -59,12 +76,21 @@ public final class JsonFields {
 
     /** A string, whether it has been taken or not. Empty if there is none. */
     String peek(String name) {
+        return valueOf(name) instanceof String text ? text : "";
+    }
+
+    /** Whether there is such a string, taken or not. */
+    boolean hasText(String name) {
+        return valueOf(name) instanceof String;
+    }
+
+    private Object valueOf(String name) {
         for (int place = 0; place < count; place++) {
             if (name.equals(names[place])) {
-                return values[place] instanceof String text ? text : "";
+                return values[place];
             }
         }
-        return "";
+        return NUMBER;
     }
 
     public boolean has(String name) {

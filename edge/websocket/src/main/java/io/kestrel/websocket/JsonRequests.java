@@ -14,6 +14,7 @@ import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TraderMessage;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,18 +60,34 @@ final class JsonRequests {
      * and uses up its number, so the requests that are already on their way behind it still follow on.
      */
     static Request request(Action action, JsonFields fields, int account, Listings listings) {
-        boolean everywhere = action == Action.CANCEL_ALL && !fields.has("symbol");
-        Listed listed = everywhere ? Listed.UNKNOWN : listings.of(fields.text("symbol"));
         Request request = new Request();
         request.account = account;
         request.action = action;
         request.number = fields.number("request", 0, Long.MAX_VALUE);
         request.deadlineMs = time(fields, "deadline_ms");
+        boolean lostText = readTerms(fields, listings::of, request);
+        if (request.hasPrice() && fields.has("client_order_id")) {
+            request.clientOrderId = clientOrderId(fields.text("client_order_id"));
+        }
+        if (request.hasTarget()) {
+            request.target = fields.number("target", 1, Long.MAX_VALUE);
+        }
+        if (lostText) {
+            spelling(request, fields).addTo(request);
+        }
+        return request;
+    }
+
+    /** Reads what a request of this action is to do, and on which instrument. Returns whether its numbers fail to say what was written. */
+    static boolean readTerms(JsonFields fields, Function<String, Listed> listings, Request request) {
+        Action action = request.action;
+        boolean everywhere = action == Action.CANCEL_ALL && !fields.has("symbol");
+        Listed listed = everywhere ? Listed.UNKNOWN : listings.apply(fields.text("symbol"));
         // To a cancel_all, zero means every instrument.
         request.instrument = action == Action.CANCEL_ALL && !everywhere && listed.id() == 0 ? UNLISTED : listed.id();
         if (request.entersOrder()) {
             request.buy = fields.choice("side", SIDES) == 0;
-            readTerms(fields, listed, request);
+            readOptions(fields, listed, request);
         }
         if (request.isMarket()) {
             request.tif = TimeInForce.IOC;
@@ -87,16 +104,7 @@ final class JsonRequests {
                 Addendum.markNamedLots(request);
             }
         }
-        if (request.hasPrice() && fields.has("client_order_id")) {
-            request.clientOrderId = clientOrderId(fields.text("client_order_id"));
-        }
-        if (request.hasTarget()) {
-            request.target = fields.number("target", 1, Long.MAX_VALUE);
-        }
-        if (!everywhere && hasLostText(request, listed)) {
-            spelling(request, fields).addTo(request);
-        }
-        return request;
+        return !everywhere && hasLostText(request, listed);
     }
 
     private static boolean hasLostText(Request request, Listed listed) {
@@ -106,7 +114,7 @@ final class JsonRequests {
                 || request.quantity < (request.hasPrice() || request.action == Action.REDUCE ? 1 : 0);
     }
 
-    private static Spelling spelling(Request request, JsonFields fields) {
+    static Spelling spelling(Request request, JsonFields fields) {
         boolean hasQuantity = request.hasPrice() || request.action == Action.REDUCE;
         return Spelling.of(
                 fields.peekSymbol(),
@@ -127,7 +135,7 @@ final class JsonRequests {
         return id;
     }
 
-    private static void readTerms(JsonFields fields, Listed listed, Request into) {
+    private static void readOptions(JsonFields fields, Listed listed, Request into) {
         into.options = (fields.flag("market", false) ? Request.MARKET : 0)
                 | (fields.has("self_trade") ? fields.choice("self_trade", SELF_TRADES) : 0);
         into.expiryMs = time(fields, "expires_ms");

@@ -19,6 +19,8 @@ import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
+import io.kestrel.protocol.shared.RequestId;
+import io.kestrel.protocol.shared.SharedRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** Turns one WebSocket's messages into calls of its session, and back. */
 final class WebSocketConnection extends TextConnection<JsonFields>
         implements WebSocketServer.Controls, MarketData.Outlet, BrokerPort {
+    /** Further messages wait, as they do while the trader is not read. */
+    private static final int MOST_UNANSWERED = 256;
+
     private final Report report = new Report();
     private final JsonMessage reportText = new JsonMessage("");
     private final JsonFields fields = new JsonFields();
@@ -51,6 +56,10 @@ final class WebSocketConnection extends TextConnection<JsonFields>
 
     private boolean upgraded;
     private boolean folds;
+    private boolean shares;
+
+    /** A shared account's requests that have no answer yet. */
+    private int unanswered;
 
     WebSocketConnection(TextServer server, MarketData market, Channel channel) {
         super(server, channel);
@@ -130,7 +139,11 @@ final class WebSocketConnection extends TextConnection<JsonFields>
 
     private TraderMessage.Logon logOnTrader(String key, JsonFields message) {
         TraderMessage.Logon logon = JsonRequests.logon(message, server.loop().random());
+        shares = message.flag("shared", false);
         message.requireNoMore();
+        if (shares && logon.cancelOnDisconnect()) {
+            throw new MalformedException("a shared logon has no \"cancel_on_disconnect\"; give orders \"expires_ms\"");
+        }
         folds = Math.max(logon.lastReport(), logon.streamId()) < FoldedNumbers.LAP;
         logOn(key, logon);
         return logon;
@@ -166,7 +179,17 @@ final class WebSocketConnection extends TextConnection<JsonFields>
 
     @Override
     protected boolean isReady() {
-        return replies != null;
+        return replies != null && unanswered < MOST_UNANSWERED;
+    }
+
+    @Override
+    protected boolean holdsRequests() {
+        return unanswered > 0;
+    }
+
+    @Override
+    public boolean sharesAccount() {
+        return shares;
     }
 
     @Override
@@ -178,7 +201,9 @@ final class WebSocketConnection extends TextConnection<JsonFields>
     protected void onMessage(JsonFields message) {
         String type = message.type();
         Action action = JsonRequests.actionOf(type);
-        if (action != null) {
+        if (action != null && shares) {
+            submitShared(action, message);
+        } else if (action != null) {
             Request request = JsonRequests.request(
                     action,
                     message,
@@ -260,6 +285,18 @@ final class WebSocketConnection extends TextConnection<JsonFields>
                     : badFrameStatus != 0 ? badFrameStatus : WebSocketServer.statusOf(closed.cause());
             write(new CloseWebSocketFrame(status, closed.cause().label()));
         }
+    }
+
+    private void submitShared(Action action, JsonFields message) {
+        RequestId id = SharedJson.id(message, SharedJson.ID);
+        SharedRequest request = SharedJson.request(
+                action, message, session().tradeKey(), id, session().listings()::of);
+        unanswered++;
+        session().submit(request, answer -> {
+            unanswered--;
+            send(SharedJson.answer(id, answer));
+            serveSoon();
+        });
     }
 
     private void onSubscription(String type, JsonFields message) {

@@ -8,6 +8,7 @@ import io.kestrel.protocol.Note;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Rights;
+import io.kestrel.protocol.shared.SharedRequest;
 import java.util.List;
 
 /** What keeps a call out of the log. None of it depends on the state. */
@@ -35,6 +36,11 @@ final class CallRules {
                 || (call instanceof OmsCall.StoreSaves all
                         && all.saves().stream().anyMatch(save -> hasLongNote(save.notes())))) {
             return "a note has at most " + MAX_NOTE_BYTES + " bytes";
+        }
+        if (call instanceof OmsCall.SubmitShared submit
+                && (submit.requests().size() > OmsCall.SubmitShared.MAX_REQUESTS
+                        || !submit.requests().stream().allMatch(SharedRequest::isWellFormed))) {
+            return "a call has at most " + OmsCall.SubmitShared.MAX_REQUESTS + " requests, each with a valid ID";
         }
         if (call instanceof OmsCall.SetPressure set
                 && (set.matchingGroup() < 0 || set.matchingGroup() > Instrument.MAX_MATCHING_GROUP)) {

@@ -9,6 +9,7 @@ import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
 import io.kestrel.oms.output.TradingStates;
 import io.kestrel.oms.sessions.BrokerLogins;
+import io.kestrel.oms.sessions.Logins;
 import io.kestrel.oms.tables.Accounts;
 import io.kestrel.oms.tables.Holdings;
 import io.kestrel.oms.tables.Occupancy;
@@ -36,6 +37,7 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.shared.TradeKey;
 import io.kestrel.state.Pool;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -64,8 +66,10 @@ final class Queries {
     private final Reporter reporter;
     private final Treasury treasury;
     private final TotalsScan totals;
+    private final SharedQueries shared;
     private final TradingStates states;
     private final RecordParts record;
+    private final Logins sessions;
     private final BrokerLogins brokers;
     private final Closings closings;
     private final ToLongFunction<String> receivedIds;
@@ -79,10 +83,11 @@ final class Queries {
             Treasury treasury,
             TradingStates states,
             RecordParts record,
-            BrokerLogins brokers,
+            Logins sessions,
             ToLongFunction<String> receivedIds) {
         this.receivedIds = receivedIds;
-        this.brokers = brokers;
+        this.sessions = sessions;
+        brokers = sessions.brokers;
         this.states = states;
         this.record = record;
         this.group = group;
@@ -92,6 +97,7 @@ final class Queries {
         this.reporter = reporter;
         this.treasury = treasury;
         totals = new TotalsScan(state, treasury);
+        shared = new SharedQueries(state, this::describe);
     }
 
     OmsReply answer(OmsCall.Query query) {
@@ -116,6 +122,12 @@ final class Queries {
             return state.settings.page(get.fromInstrument(), PAGE_ITEMS);
         } else if (query instanceof OmsCall.GetWatch get) {
             return watch(get);
+        } else if (query instanceof OmsCall.GetSharing get) {
+            return sharing(get.key());
+        } else if (query instanceof OmsCall.GetSharedAnswers get) {
+            return shared.answers(get);
+        } else if (query instanceof OmsCall.GetSharedOrder get) {
+            return shared.order(get);
         } else if (query instanceof OmsCall.GetClaim get) {
             return new OmsReply.Claim(
                     brokers.isClaimComplete(BrokerLogins.keyOf(get.keyFirst(), get.keyLast(), get.keySerial())));
@@ -326,21 +338,37 @@ final class Queries {
                 .toList();
     }
 
-    private OmsReply watch(OmsCall.GetWatch get) {
-        if (!state.accounts.isPlaced(get.account())) {
-            return new OmsReply.Watch(Outcome.UNKNOWN_ACCOUNT, 0, 0, 0, true, false);
+    /** To the key of an account that is not shared, it gives the refusal that a shared one gives to a login. */
+    private OmsReply sharing(TradeKey key) {
+        Outcome outcome = sessions.judge(key);
+        if (outcome == Outcome.ACCEPTED && brokers.hold(key.account())) {
+            outcome = Outcome.FENCED;
+        } else if (outcome == Outcome.ACCEPTED && !state.shared.isShared(state.accounts.slot(key.account()))) {
+            outcome = Submission.SHARED_ACCOUNT;
         }
-        int slot = state.accounts.slot(get.account());
+        return watch(key.account(), outcome);
+    }
+
+    private OmsReply watch(OmsCall.GetWatch get) {
         boolean revoked =
                 state.revocations.contains(new Identity(Scope.WATCH, Integer.toString(get.account()), get.keySerial()));
         boolean retired = state.venue.hasRules6() && state.revocations.isRetired(Scope.WATCH, get.secret());
+        return watch(
+                get.account(), revoked ? Outcome.REVOKED_KEY : retired ? Submission.RETIRED_SECRET : Outcome.ACCEPTED);
+    }
+
+    private OmsReply watch(int accountId, Outcome ofKey) {
+        if (!state.accounts.isPlaced(accountId)) {
+            return new OmsReply.Watch(Outcome.UNKNOWN_ACCOUNT, 0, 0, 0, true, false);
+        }
+        int slot = state.accounts.slot(accountId);
         return new OmsReply.Watch(
-                revoked ? Outcome.REVOKED_KEY : retired ? Submission.RETIRED_SECRET : Outcome.ACCEPTED,
+                ofKey,
                 state.accounts.get(slot, Accounts.LAST_REQUEST),
                 state.accounts.get(slot, Accounts.LAST_REPORT),
                 reporter.lastId(),
                 !state.accounts.has(slot, Accounts.DESCRIBES_ORDERS),
-                brokers.hold(get.account()));
+                brokers.hold(accountId));
     }
 
     private OmsReply numbers(OmsCall.GetNumbers get) {

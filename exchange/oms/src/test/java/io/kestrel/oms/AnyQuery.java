@@ -5,6 +5,7 @@ import io.kestrel.protocol.Tag;
 import io.kestrel.protocol.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /** Makes queries of every kind, so that a new kind is covered without a change here. */
@@ -19,6 +20,9 @@ final class AnyQuery {
         for (Class<?> kind : OmsCall.Query.class.getPermittedSubclasses()) {
             for (int second : new int[] {0, 1, 20}) {
                 Writer out = new Writer().u8(kind.getAnnotation(Tag.class).value());
+                if (Stream.of(kind.getRecordComponents()).limit(1).anyMatch(first -> first.getType() == List.class)) {
+                    out.varint(1);
+                }
                 for (int field = 0; field < MOST_FIELDS; field++) {
                     out.varint(field == 1 ? second : subject);
                 }

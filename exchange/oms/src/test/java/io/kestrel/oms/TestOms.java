@@ -141,6 +141,18 @@ public final class TestOms {
         });
     }
 
+    /** Goes on as after a restore of this very state into a generation, or after a forced admission in an era of that number. */
+    void recover(int number, boolean restores) {
+        long now = timeMs;
+        input(to -> {
+            if (restores) {
+                to.startGeneration(number);
+            }
+            to.startEra(restores ? 0 : number, now);
+            return true;
+        });
+    }
+
     /** A transfer goes as if the lower groups had cleared its key. */
     public OmsReply change(OmsChange change) {
         return command(

@@ -10,7 +10,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.OmsClient;
 import io.kestrel.ledger.statement.AccountHistory;
 import io.kestrel.ledger.statement.AccountHistory.Cursor;
-import io.kestrel.operations.RecordedRequests;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Asset;
@@ -18,10 +17,12 @@ import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Recorded;
+import io.kestrel.protocol.shared.RequestId;
+import io.kestrel.protocol.shared.RequestName;
 import io.kestrel.requests.AccountRecord;
-import io.kestrel.requests.NotRecordedException;
-import io.kestrel.requests.RequestRecord;
 import io.kestrel.requests.Results;
+import io.kestrel.websocket.SharedJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -48,7 +49,10 @@ final class AccountCalls {
     }
 
     List<ApiRoute> routes() {
+        ApiRoute order = route("/v1/order", AccountCalls::order, SharedJson.ID, "after");
         return List.of(
+                order.in((caller, given) -> order.lane().of(caller, given) + awaitedForOrder(given)),
+                route("/v1/fees", (account, fields) -> fees(account)),
                 route("/v1/balances", (account, fields) -> balances(account)),
                 route("/v1/orders", AccountCalls::orders, "after"),
                 history("/v1/closed-orders", "the record of requests", AccountCalls::closedOrders),
@@ -97,7 +101,7 @@ final class AccountCalls {
         if (caller.scope() == Scope.TRADE
                 && holder.query(new OmsCall.GetWatch(number, 1), OmsReply.Watch.class)
                         .heldByBroker()) {
-            throw new Refusal(403, "a broker holds account " + number + ", so its trade keys do not work");
+            throw new Refusal(403, Refusal.heldByBroker(number));
         }
         return new Account(now, number, holder);
     }
@@ -124,7 +128,8 @@ final class AccountCalls {
     private static JsonNode orders(Account account, CallFields fields) {
         long after = fields.number("after", 0, Long.MAX_VALUE, 0);
         var page = account.holder.query(new OmsCall.GetOpenOrders(account.number, after), OmsReply.OpenOrders.class);
-        Catalogue catalogue = catalogueWith(account, page.orders().stream().map(OmsReply.Order::instrument));
+        Catalogue catalogue =
+                account.backend.catalogueWith(page.orders().stream().map(OmsReply.Order::instrument));
         ObjectNode out = account.answer();
         ArrayNode list = out.putArray("orders");
         for (OmsReply.Order order : page.orders()) {
@@ -137,26 +142,14 @@ final class AccountCalls {
     }
 
     private static JsonNode closedOrders(Account account, CallFields fields) {
-        var recorded = new RecordedRequests(
-                account.backend.cluster, account.holder.venue().group());
-        var record = new RequestRecord(
-                recorded.ledgers().stream().map(recorded::running).toList());
         AccountRecord.Cursor from = startOf(fields, AccountRecord.Cursor::parse, AccountRecord.Cursor::from);
         int limit = limitOf(fields);
-        var end = recorded.end(Backend.TIMEOUT);
-        AccountRecord.Page page;
-        try {
-            page = account.backend.inTurnAtLedgers(() -> {
-                record.await(end, Backend.TIMEOUT);
-                return new AccountRecord(record, account.number).closedOrders(from, limit);
-            });
-        } catch (NotRecordedException e) {
-            long startMs = record.startMs();
-            throw record.hasHeardAll() && startMs >= from.fromMs()
-                    ? new Refusal(404, "closed orders are kept only from " + (startMs + 1))
-                    : e;
-        }
-        Catalogue catalogue = catalogueWith(account, page.rows().stream().map(row -> (int) Results.INSTRUMENT.of(row)));
+        AccountRecord.Page page = account.backend.readRecord(
+                account.holder,
+                from.fromMs(),
+                (record, group) -> new AccountRecord(record, account.number).closedOrders(from, limit));
+        Catalogue catalogue =
+                account.backend.catalogueWith(page.rows().stream().map(row -> (int) Results.INSTRUMENT.of(row)));
         ObjectNode out = account.answer();
         ArrayNode list = out.putArray("orders");
         for (AccountRecord.Closed closed : page.orders()) {
@@ -168,9 +161,24 @@ final class AccountCalls {
         return out.put("next", page.next().toString()).put("more", page.more());
     }
 
-    private static Catalogue catalogueWith(Account account, Stream<Integer> instruments) {
-        Catalogue known = account.backend.catalogue.get();
-        return instruments.allMatch(known.listings()::containsKey) ? known : account.backend.catalogue.fresh();
+    private static JsonNode order(Account account, CallFields fields) {
+        RequestId id = RequestId.parse(fields.text(SharedJson.ID))
+                .orElseThrow(() -> new Refusal(400, RequestId.ruleFor(SharedJson.ID)));
+        return new OrderLookup(account.backend, account.holder, new RequestName(account.number, id), account.answer())
+                .answer(fields.optional("after").map(OrderLookup::parseCursor).orElse(Recorded.Point.START));
+    }
+
+    /** Order management has the orders of the last minutes, so those wait for no ledger. */
+    private static String awaitedForOrder(CallFields fields) {
+        boolean recent = fields.optional(SharedJson.ID)
+                .flatMap(RequestId::parse)
+                .filter(id -> System.currentTimeMillis() - id.timeMs() < RequestId.MOST_AGE_MS)
+                .isPresent();
+        return recent ? "" : " and the record of requests";
+    }
+
+    private static JsonNode fees(Account account) {
+        return OrderJson.putRates(account.holder.fees(account.number).rates(), account.answer());
     }
 
     private static <C> C startOf(CallFields fields, Function<String, C> after, LongFunction<C> from) {

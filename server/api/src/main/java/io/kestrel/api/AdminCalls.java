@@ -42,6 +42,7 @@ final class AdminCalls {
     List<ApiRoute> routes() {
         return List.of(
                 route("/v1/accounts", AdminCalls::addAccount, "account"),
+                route("/v1/account-mode", this::setMode, "account", "mode"),
                 ApiRoute.post("/v1/keys", this::issue, "account", "scope", "serial"),
                 route("/v1/revocations", AdminCalls::revoke, "account", "scope", "serial"),
                 ApiRoute.post("/v1/busts", this::bust, "trade_id"),
@@ -89,6 +90,18 @@ final class AdminCalls {
     private static JsonNode addAccount(Venue venue, CallFields fields) {
         int account = (int) fields.number("account", 1, AccountRange.MAX_ACCOUNT);
         return answer(account).put("repeated", venue.addAccounts(account, account, 0) == 0);
+    }
+
+    private JsonNode setMode(Venue venue, CallFields fields) {
+        int account = (int) fields.number("account", 1, AccountRange.MAX_ACCOUNT);
+        String mode = fields.text("mode");
+        if (!mode.equals("shared") && !mode.equals("numbered")) {
+            throw new Refusal(400, "'mode' must be shared or numbered");
+        }
+        int group = backend.get().groupOf(account);
+        backend.get().orderLink(group).requireRules();
+        venue.groups().get(group - 1).change(new OmsChange.SetShared(account, mode.equals("shared"), false));
+        return answer(account).put("mode", mode);
     }
 
     private JsonNode issue(@Nullable Key caller, CallFields fields) throws IOException {

@@ -54,6 +54,7 @@ public final class Api {
                                 "/v1/openapi.json", ApiRoute.Access.ANYONE, (caller, fields) -> description)),
                         new MarketCalls(backend, history, follower).routes(),
                         new AccountCalls(backend).routes(),
+                        new OrderCalls(backend).routes(),
                         new AdminCalls(backend).routes())
                 .flatMap(List::stream)
                 .toList();
@@ -67,7 +68,7 @@ public final class Api {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        old.cluster.close();
+        old.close();
     }
 
     /** Takes in new trades, and rests if that was all of them. Call it over and over, on a thread that may block. */

@@ -133,7 +133,7 @@ final class ApiPort implements AutoCloseable {
         }
 
         private static FullHttpResponse tooLarge() {
-            return Desk.error(413, "a body may have " + MOST_BODY_BYTES + " bytes");
+            return CrossOrigin.allow(Desk.error(413, "a body may have " + MOST_BODY_BYTES + " bytes"));
         }
     }
 

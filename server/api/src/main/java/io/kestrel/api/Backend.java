@@ -12,6 +12,7 @@ import io.kestrel.ledger.statement.AccountHistory;
 import io.kestrel.ledger.statement.PastListings;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LoggedGroups;
+import io.kestrel.operations.RecordedRequests;
 import io.kestrel.operations.Venue;
 import io.kestrel.operations.venue.DayCloser;
 import io.kestrel.platform.Identity;
@@ -22,6 +23,9 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TradeId;
+import io.kestrel.requests.NotRecordedException;
+import io.kestrel.requests.RequestRecord;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -29,8 +33,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The cluster as one version of its file describes it, reached with the API's own read key. For any thread. */
 final class Backend {
@@ -39,6 +45,12 @@ final class Backend {
     final Cluster cluster;
     final Venue venue;
     final Recent<Catalogue> catalogue;
+    final Symbols symbols;
+
+    /** Orders have links of their own, so that none waits behind other callers' queries. */
+    private final Cluster forOrders;
+
+    private final List<OrderLink> orderLinks;
 
     private final Recent<PastListings> pastListings;
     private final Map<OmsClient, RevocationCheck> revocations = new HashMap<>();
@@ -52,7 +64,7 @@ final class Backend {
     /** As of the latest {@link #undone}. This host's file may be from before a restore. */
     private volatile int venuesGeneration;
 
-    Backend(Cluster cluster) {
+    Backend(Cluster cluster) throws IOException {
         this.cluster = cluster;
         ledgers = Ledgers.all(cluster.config()).stream()
                 .map(ledger -> new LedgerClient(cluster.node(ledger.name())))
@@ -65,6 +77,53 @@ final class Backend {
                 () -> PastListings.read(
                         record(), List.copyOf(ledgers()), venue.groups().size()));
         venue.groups().forEach(group -> revocations.put(group, new RevocationCheck(group)));
+        symbols = new Symbols(catalogue);
+        forOrders = cluster.reopen();
+        orderLinks = allGroups().stream()
+                .map(group -> new OrderLink(
+                        forOrders.connections().group(cluster.config().members("oms-" + group)),
+                        venue.groups().get(group - 1)))
+                .toList();
+    }
+
+    void close() {
+        cluster.close();
+        forOrders.close();
+    }
+
+    OrderLink orderLink(int group) {
+        return orderLinks.get(group - 1);
+    }
+
+    /** It waits only if no earlier call has shown it. */
+    int groupOf(int account) {
+        int known = knownGroupOf(account);
+        return known != 0 ? known : venue.groups().indexOf(holderOf(account)) + 1;
+    }
+
+    Catalogue catalogueWith(Stream<Integer> instruments) {
+        Catalogue known = catalogue.get();
+        return instruments.allMatch(known.listings()::containsKey) ? known : catalogue.fresh();
+    }
+
+    /** Reads a group's record of requests from a time on, once that has all which the group had done before this call. */
+    <T> T readRecord(OmsClient holder, long fromMs, BiFunction<RequestRecord, OmsReply.Venue, T> reading) {
+        OmsReply.Venue group = holder.venue();
+        var recorded = new RecordedRequests(cluster, group.group());
+        var record = new RequestRecord(
+                recorded.ledgers().stream().map(recorded::running).toList());
+        var end = recorded.end(TIMEOUT);
+        try {
+            return inTurnAtLedgers(() -> {
+                record.await(end, TIMEOUT);
+                return reading.apply(record, group);
+            });
+        } catch (NotRecordedException e) {
+            long startMs = record.startMs();
+            throw record.hasHeardAll() && startMs >= fromMs
+                    ? new Refusal(404, "closed orders are kept only from " + (startMs + 1)).as("not_kept", true)
+                    : e;
+        }
     }
 
     /** Every revocation goes to every group, and only the first has all the older ones of keys that are no account's. */

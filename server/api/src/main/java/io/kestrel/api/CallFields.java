@@ -35,11 +35,7 @@ record CallFields(Map<String, String> values) {
     static CallFields ofJson(byte[] body) {
         JsonNode object;
         try {
-            // The parser would read an overlong form as the character that it stands for.
-            StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(body));
-            object = JSON.readTree(body);
-        } catch (CharacterCodingException e) {
-            throw new Refusal(400, "the body is not UTF-8");
+            object = JSON.readTree(textOf(body));
         } catch (IOException e) {
             throw new Refusal(400, "the body is not JSON, or has a member twice");
         }
@@ -54,6 +50,19 @@ record CallFields(Map<String, String> values) {
             values.put(member.getKey(), member.getValue().asText());
         });
         return new CallFields(values);
+    }
+
+    /** A parser would read an overlong form as the character that it stands for. It would also pass over a byte order mark. */
+    static String textOf(byte[] body) {
+        try {
+            String text = StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(body))
+                    .toString();
+            return text.startsWith("\uFEFF") ? text.substring(1) : text;
+        } catch (CharacterCodingException e) {
+            throw new Refusal(400, "the body is not UTF-8");
+        }
     }
 
     void requireOnly(Set<String> known) {

@@ -13,7 +13,7 @@ final class CallerLimits {
     private static final long BURST_NS = 2_000_000_000;
 
     private final long gapNs;
-    private final Map<String, Share> shares = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Object, Share> shares = new LinkedHashMap<>(16, 0.75f, true);
 
     /** One caller's. */
     static final class Share {
@@ -31,8 +31,8 @@ final class CallerLimits {
         gapNs = 1_000_000_000L / callsASecond;
     }
 
-    /** Counts a call, or refuses it. */
-    Share admit(String caller, long nowNs) {
+    /** Counts a call of a key's identity or of an address, or refuses it. */
+    Share admit(Object caller, long nowNs) {
         Share share = shares.get(caller);
         if (share == null) {
             share = new Share();

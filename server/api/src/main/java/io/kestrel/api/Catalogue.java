@@ -6,6 +6,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.Asset;
+import io.kestrel.protocol.FeeRates;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -26,7 +27,10 @@ import java.util.concurrent.TimeoutException;
 
 /** The venue's instruments and assets at one time, by their numbers. */
 record Catalogue(
-        Map<Integer, OmsReply.Listing> listings, Map<Integer, Asset> assets, Map<Integer, Integer> formerHolders) {
+        Map<Integer, OmsReply.Listing> listings,
+        Map<Integer, Asset> assets,
+        Map<Integer, Integer> formerHolders,
+        FeeRates defaultFees) {
     private static final long HEAD_START_MS = 250;
     private static final ExecutorService READERS =
             Executors.newCachedThreadPool(new DefaultThreadFactory("catalogue", true));
@@ -60,7 +64,11 @@ record Catalogue(
     }
 
     private static Catalogue of(OmsClient group) {
-        var catalogue = new Catalogue(new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
+        var catalogue = new Catalogue(
+                new LinkedHashMap<>(),
+                new LinkedHashMap<>(),
+                new LinkedHashMap<>(),
+                group.fees(0).rates());
         for (OmsReply.Instruments page : Venue.pagesOf(group)) {
             page.listings()
                     .forEach(listing ->

@@ -2,7 +2,7 @@ package io.kestrel.api;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.monitoring.RequestHead;
@@ -23,13 +23,17 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +47,11 @@ final class Desk implements AutoCloseable {
     private static final CompletableFuture<Key> NO_KEY =
             CompletableFuture.failedFuture(new MalformedException("send a key as a bearer token"));
 
-    private final List<ApiRoute> routes;
+    /** By their paths. */
+    private final Map<String, List<ApiRoute>> routes;
+
     private final KeyCheck keys;
+    private final GenuineKeys tradeKeys;
     private final CallerLimits limits;
     private final Consumer<String> log;
 
@@ -53,41 +60,67 @@ final class Desk implements AutoCloseable {
 
     private record Team(ApiRoute.Access access, String lane) {}
 
+    /** {@code there} are the routes of its path, and {@code route} is the one of its method. */
+    private record Call(
+            FullHttpRequest request,
+            QueryStringDecoder uri,
+            List<ApiRoute> there,
+            Optional<ApiRoute> route,
+            String address,
+            ScheduledExecutorService thread,
+            Consumer<FullHttpResponse> done) {}
+
     Desk(List<ApiRoute> routes, KeyCheck keys, int callsASecond, Consumer<String> log) {
-        this.routes = routes;
+        this.routes = routes.stream().collect(Collectors.groupingBy(ApiRoute::path));
         this.keys = keys;
+        tradeKeys = new GenuineKeys(keys);
         this.log = log;
         limits = new CallerLimits(callsASecond);
     }
 
     /** Gives the response to {@code sender}, on {@code thread}, which is the one that calls this. */
-    void take(FullHttpRequest request, String address, Executor thread, Consumer<FullHttpResponse> sender) {
-        List<ApiRoute> there = routesAt(RequestHead.target(request).rawPath());
-        Consumer<FullHttpResponse> done = response -> sender.accept(withHeadersOf(there, response));
-        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        if (!authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-            admit(request, address, NO_KEY, thread, done);
-            return;
-        }
-        request.retain();
-        CompletableFuture<Key> checked = keys.check(authorization.substring(BEARER.length()));
-        var unused = checked.whenCompleteAsync(
-                (genuine, refusal) -> {
-                    try {
-                        admit(request, address, checked, thread, done);
-                    } finally {
-                        request.release();
-                    }
-                },
-                thread);
-    }
-
-    private void admit(
+    void take(
             FullHttpRequest request,
             String address,
-            CompletableFuture<Key> checked,
-            Executor thread,
-            Consumer<FullHttpResponse> done) {
+            ScheduledExecutorService thread,
+            Consumer<FullHttpResponse> sender) {
+        QueryStringDecoder uri = RequestHead.target(request);
+        List<ApiRoute> there = routesAt(uri.rawPath());
+        Optional<ApiRoute> route = routeFor(CrossOrigin.methodOf(request), there);
+        Consumer<FullHttpResponse> done = response -> sender.accept(withHeadersOf(there, route, response));
+        if (CrossOrigin.isPreflight(request)) {
+            // It has no key, and behind a proxy all pages would have one share.
+            done.accept(isForPages(there, route) ? CrossOrigin.permission() : error(403, "no page may make this call"));
+            return;
+        }
+        var call = new Call(request, uri, there, route, address, thread, done);
+        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        if (!authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            admit(call, NO_KEY);
+            return;
+        }
+        String text = authorization.substring(BEARER.length());
+        boolean trades = route.isPresent() && route.get().access() == ApiRoute.Access.TRADE;
+        CompletableFuture<Key> checked = trades ? tradeKeys.check(text) : keys.check(text);
+        request.retain();
+        Runnable admission = () -> {
+            try {
+                if (trades) {
+                    tradeKeys.keep(text, checked);
+                }
+                admit(call, checked);
+            } finally {
+                request.release();
+            }
+        };
+        if (checked.isDone()) {
+            admission.run();
+        } else {
+            var unused = checked.whenCompleteAsync((genuine, refusal) -> admission.run(), thread);
+        }
+    }
+
+    private void admit(Call call, CompletableFuture<Key> checked) {
         Key key = null;
         Refusal objection = null;
         try {
@@ -98,16 +131,24 @@ final class Desk implements AutoCloseable {
         Identity caller = key == null ? null : key.identity();
         CallerLimits.Share share = null;
         try {
-            share = limits.admit(caller == null ? address : caller.toString(), System.nanoTime());
-            var uri = RequestHead.target(request);
-            ApiRoute route = routeOf(request.method().name(), uri.rawPath());
+            share = limits.admit(caller == null ? call.address : caller, System.nanoTime());
+            ApiRoute route = call.route.orElseThrow(() -> call.there.isEmpty()
+                    ? new Refusal(404, "no such path; see /v1/openapi.json")
+                    : new Refusal(405, "this path takes " + methodsOf(call.there)));
             requireScope(route.access(), caller, objection);
-            queue(route, key, fieldsOf(route, request, uri), share, thread, done);
+            CallerLimits.Share taken = share;
+            var unused = start(route, key, call)
+                    .whenCompleteAsync(
+                            (response, never) -> {
+                                taken.onDone();
+                                call.done.accept(response);
+                            },
+                            call.thread);
         } catch (RuntimeException e) {
             if (share != null) {
                 share.onDone();
             }
-            done.accept(failure(e));
+            call.done.accept(failure(e));
         }
     }
 
@@ -117,30 +158,28 @@ final class Desk implements AutoCloseable {
     }
 
     static FullHttpResponse error(int status, String cause) {
-        FullHttpResponse response = json(
-                status,
-                JsonNodeFactory.instance.objectNode().put("error", cause).toString());
-        if (status == 401) {
+        return error(new Refusal(status, cause));
+    }
+
+    private static FullHttpResponse error(Refusal refusal) {
+        FullHttpResponse response = json(refusal.status, refusal.body.toString());
+        if (refusal.status == 401) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-        } else if (status == 429 || status == 503) {
+        } else if (refusal.status == 429 || refusal.status == 503) {
             response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
         }
         return response;
     }
 
     private List<ApiRoute> routesAt(String path) {
-        return routes.stream().filter(route -> route.path().equals(path)).toList();
+        return routes.getOrDefault(path, List.of());
     }
 
     /** The port's codec leaves out the body of an answer to HEAD. */
-    private ApiRoute routeOf(String method, String path) {
-        List<ApiRoute> there = routesAt(path);
+    private static Optional<ApiRoute> routeFor(String method, List<ApiRoute> there) {
         return there.stream()
                 .filter(route -> route.method().equals(method.equals("HEAD") ? "GET" : method))
-                .findFirst()
-                .orElseThrow(() -> there.isEmpty()
-                        ? new Refusal(404, "no such path; see /v1/openapi.json")
-                        : new Refusal(405, "this path takes " + methodsOf(there)));
+                .findFirst();
     }
 
     private static String methodsOf(List<ApiRoute> there) {
@@ -150,17 +189,17 @@ final class Desk implements AutoCloseable {
                 .collect(Collectors.joining(", "));
     }
 
-    /** A page of any origin may read whatever a path answers that needs no key, errors included. */
-    private static FullHttpResponse withHeadersOf(List<ApiRoute> there, FullHttpResponse response) {
+    private static FullHttpResponse withHeadersOf(
+            List<ApiRoute> there, Optional<ApiRoute> route, FullHttpResponse response) {
         if (response.status().code() == 405) {
             response.headers().set(HttpHeaderNames.ALLOW, methodsOf(there));
         }
-        if (there.stream().allMatch(route -> route.access() == ApiRoute.Access.ANYONE)) {
-            response.headers()
-                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
-                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, HttpHeaderNames.RETRY_AFTER);
-        }
-        return response;
+        return isForPages(there, route) ? CrossOrigin.allow(response) : response;
+    }
+
+    /** Every answer is, errors included, except the back office's. */
+    private static boolean isForPages(List<ApiRoute> there, Optional<ApiRoute> route) {
+        return route.map(List::of).orElse(there).stream().noneMatch(each -> each.access() == ApiRoute.Access.ADMIN);
     }
 
     private static void requireScope(ApiRoute.Access access, @Nullable Identity caller, @Nullable Refusal objection) {
@@ -169,6 +208,9 @@ final class Desk implements AutoCloseable {
         }
         if (caller == null) {
             throw requireNonNull(objection);
+        }
+        if (access == ApiRoute.Access.TRADE && caller.scope() != Scope.TRADE) {
+            throw new Refusal(403, "this needs the account's trade key");
         }
         // That one cannot be revoked.
         boolean admin = caller.scope() == Scope.ADMIN && caller.isOutside();
@@ -183,33 +225,36 @@ final class Desk implements AutoCloseable {
         }
     }
 
-    private static CallFields fieldsOf(ApiRoute route, FullHttpRequest request, QueryStringDecoder uri) {
+    /** Throws what is wrong with the call itself. What it returns does not fail. */
+    private CompletableFuture<FullHttpResponse> start(ApiRoute route, @Nullable Key caller, Call call) {
         boolean posts = route.method().equals("POST");
-        if (posts && !uri.rawQuery().isEmpty()) {
+        if (posts && !call.uri.rawQuery().isEmpty()) {
             throw new Refusal(400, "this call takes a JSON body, and no query");
         }
-        CallFields fields = posts
-                ? CallFields.ofJson(ByteBufUtil.getBytes(request.content()))
-                : CallFields.ofQuery(uri.parameters());
-        fields.requireOnly(route.fields());
-        return fields;
+        byte[] body = ByteBufUtil.getBytes(call.request.content());
+        CompletableFuture<JsonNode> answer;
+        if (route.handler() instanceof ApiRoute.OrderHandler orders) {
+            var threads = new ApiRoute.Threads(call.thread, lane -> workersOf(route, lane));
+            answer = orders.answer(requireNonNull(caller), CallFields.textOf(body), threads);
+        } else {
+            CallFields fields = posts ? CallFields.ofJson(body) : CallFields.ofQuery(call.uri.parameters());
+            fields.requireOnly(route.fields());
+            answer = new CompletableFuture<>();
+            workersOf(route, route.lane().of(caller, fields)).execute(() -> {
+                try {
+                    answer.complete(((ApiRoute.Handler) route.handler()).answer(caller, fields));
+                } catch (IOException | RuntimeException e) {
+                    answer.completeExceptionally(e);
+                }
+            });
+        }
+        // An order's answer is short, and any other is written out by its worker.
+        return answer.handle(
+                (value, failure) -> failure == null ? json(200, value.toString()) : failure(route, caller, failure));
     }
 
-    private void queue(
-            ApiRoute route,
-            @Nullable Key caller,
-            CallFields fields,
-            CallerLimits.Share share,
-            Executor thread,
-            Consumer<FullHttpResponse> done) {
-        var team = new Team(route.access(), route.lane().of(caller, fields));
-        workers.computeIfAbsent(team, unused -> newWorkers()).execute(() -> {
-            FullHttpResponse response = answer(route, caller, fields);
-            thread.execute(() -> {
-                share.onDone();
-                done.accept(response);
-            });
-        });
+    private Executor workersOf(ApiRoute route, String lane) {
+        return workers.computeIfAbsent(new Team(route.access(), lane), unused -> newWorkers());
     }
 
     private static ThreadPoolExecutor newWorkers() {
@@ -218,24 +263,21 @@ final class Desk implements AutoCloseable {
         return new ThreadPoolExecutor(WORKERS, WORKERS, 0, TimeUnit.SECONDS, waiting, threads);
     }
 
-    private FullHttpResponse answer(ApiRoute route, @Nullable Key caller, CallFields fields) {
-        try {
-            return json(200, route.handler().answer(caller, fields).toString());
-        } catch (KestrelException e) {
-            // The cause may name the cluster's hosts, or other accounts.
-            boolean inside = caller != null
-                    && route.access() != ApiRoute.Access.ANYONE
-                    && !caller.identity().scope().isOfAccount();
-            return inside ? failure(e) : error(503, "the venue cannot answer that just now");
-        } catch (IOException | RuntimeException e) {
-            return failure(e);
-        }
+    private FullHttpResponse failure(ApiRoute route, @Nullable Key caller, Throwable thrown) {
+        Throwable e = thrown instanceof CompletionException ? requireNonNull(thrown.getCause()) : thrown;
+        // The cause may name the cluster's hosts, or other accounts.
+        boolean inside = caller != null
+                && route.access() != ApiRoute.Access.ANYONE
+                && !caller.identity().scope().isOfAccount();
+        return e instanceof TimeoutException || (e instanceof KestrelException && !inside)
+                ? error(503, "the venue cannot answer that just now")
+                : failure(e);
     }
 
-    private FullHttpResponse failure(Exception e) {
+    private FullHttpResponse failure(Throwable e) {
         String cause = String.valueOf(e.getMessage());
         if (e instanceof Refusal refusal) {
-            return error(refusal.status, cause);
+            return error(refusal);
         } else if (e instanceof IllegalArgumentException) {
             return error(400, cause);
         } else if (e instanceof OmsClient.Refused) {

@@ -8,8 +8,10 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.Book;
 import io.kestrel.operations.Cluster;
+import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.Trade;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -88,7 +90,9 @@ final class MarketCalls {
         ArrayNode list = out.putArray("instruments");
         for (OmsReply.Listing listing : catalogue.listings().values()) {
             Instrument instrument = listing.instrument();
-            list.addObject()
+            Sizes sizes = listing.rules().sizes();
+            Asset quote = catalogue.asset(instrument.quote());
+            ObjectNode entry = list.addObject()
                     .put("id", instrument.id())
                     .put("symbol", instrument.symbol())
                     .put("base", Catalogue.nameOf(catalogue.asset(instrument.base())))
@@ -96,7 +100,14 @@ final class MarketCalls {
                     .put("tick", instrument.tick())
                     .put("lot", instrument.lot())
                     .put("state", listing.state().name().toLowerCase(Locale.ROOT))
-                    .put("phase", listing.rules().phase().name().toLowerCase(Locale.ROOT));
+                    .put("phase", listing.rules().phase().name().toLowerCase(Locale.ROOT))
+                    .put("retired", listing.terms().retired())
+                    .put("min_quantity", Catalogue.quantity(instrument, sizes.minLots()))
+                    .put("max_quantity", Catalogue.quantity(instrument, sizes.maxLots()))
+                    .put("min_value", quote.amount(sizes.minValue()))
+                    .put("max_value", quote.amount(sizes.maxValue()))
+                    .put("band_bps", listing.rules().bandBps());
+            OrderJson.putRates(catalogue.defaultFees(), entry);
         }
         return out;
     }

@@ -10,6 +10,7 @@ final class Recent<T> {
     private final long lifeNs;
     private final Supplier<T> source;
     private @Nullable Supplier<T> outcome;
+    private long askedNs;
     private long fetchedNs;
     private volatile @Nullable T latest;
 
@@ -27,7 +28,13 @@ final class Recent<T> {
         return Optional.ofNullable(latest);
     }
 
+    /** One that was asked for no sooner than a moment. */
+    synchronized T askedAfter(long momentNs) {
+        return outcome == null || askedNs - momentNs < 0 ? fresh() : outcome.get();
+    }
+
     synchronized T fresh() {
+        askedNs = System.nanoTime();
         try {
             T value = source.get();
             latest = value;

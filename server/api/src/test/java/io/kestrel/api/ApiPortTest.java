@@ -96,12 +96,19 @@ class ApiPortTest {
     }
 
     @Test
-    void aPageOfAnotherOriginCanReadEveryAnswerOfAPublicPathAndNoOther() throws IOException {
-        for (String call : List.of("GET /open?n=1", "GET /open", "PUT /open", "GET /none")) {
+    void aPageOfAnotherOriginCanReadEveryAnswerButTheBackOffices() throws IOException {
+        for (String call : List.of("GET /open?n=1", "GET /open", "PUT /open", "GET /none", "GET /own?n=1")) {
             assertThat(exchange(request(call, "", "", "close")))
                     .contains("access-control-allow-origin: *", "access-control-expose-headers: retry-after");
         }
-        assertThat(exchange(request("GET /own?n=1", "", "", "close"))).doesNotContain("access-control");
+        assertThat(exchange(request("POST /admin", "", "", "close"))).doesNotContain("access-control");
+        String preflight = " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAccess-Control-Request-Method: ";
+        assertThat(exchange("OPTIONS /own" + preflight + "GET\r\n\r\n"))
+                .startsWith("HTTP/1.1 204")
+                .contains("access-control-allow-origin: *", "access-control-allow-headers: authorization");
+        assertThat(exchange("OPTIONS /admin" + preflight + "POST\r\n\r\n"))
+                .startsWith("HTTP/1.1 403")
+                .doesNotContain("access-control");
     }
 
     @Test

@@ -29,7 +29,7 @@ class DescriptionTest {
                     },
                     history,
                     new MarketFollower(history, () -> Undone.NOTHING));
-            JsonNode description = routes.get(0).handler().answer(null, new CallFields(Map.of()));
+            JsonNode description = ((ApiRoute.Handler) routes.get(0).handler()).answer(null, new CallFields(Map.of()));
 
             assertThat(description.findValues("operationId")).hasSameSizeAs(routes);
             for (ApiRoute route : routes) {

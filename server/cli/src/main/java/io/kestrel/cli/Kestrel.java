@@ -127,6 +127,7 @@ public final class Kestrel {
             MarketCommands.SetSizes.class,
             MarketCommands.CancelBook.class,
             TradingCommands.ClearAlarm.class,
+            TradingCommands.AccountMode.class,
             TradingCommands.StopAccount.class,
             TradingCommands.ResumeAccount.class,
             TradingCommands.Limits.class,

@@ -27,7 +27,9 @@ class AssetsClusterTest {
                 var consumer = StreamConsumer.open(cluster.bus(), "changes-1", "audit")) {
             test.ok("add-asset --asset 100 --symbol USD --decimals 6");
             test.ok("add-asset --asset 101 --symbol BTC --decimals 8");
-            test.ok("add-asset --asset 102 --symbol ETH --decimals 9");
+            assertThat(test.ok("add-asset --asset 102 --symbol ETH --decimals 9")
+                            .get(1))
+                    .contains("at most 4611686018.427387903 ETH");
             test.ok("add-instrument --instrument 12 --symbol ETH-USD --base 102 --quote 100 --tick 0.01 --lot 0.0001");
             test.ok(
                     "add-instrument --instrument 13 --symbol ETH-BTC --base 102 --quote 101 --tick 0.00001 --lot 0.001");

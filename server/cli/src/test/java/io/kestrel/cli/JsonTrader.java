@@ -47,6 +47,12 @@ final class JsonTrader implements WebSocket.Listener, AutoCloseable {
         socket.request(1);
     }
 
+    /** Passes over the messages before the next of this type. */
+    JsonNode skipTo(String type) throws IOException, InterruptedException {
+        JsonNode message = expect("{}");
+        return message.get("type").asText().equals(type) ? message : skipTo(type);
+    }
+
     /** Takes the next message but heartbeats, which must have these fields. */
     JsonNode expect(String fields) throws IOException, InterruptedException {
         JsonNode message = JSON.readTree(requireNonNull(received.poll(1, TimeUnit.MINUTES), "no message came"));

@@ -13,7 +13,7 @@ final class TestApi {
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Cluster cluster;
-    private final String url;
+    final String url;
 
     TestApi(TestCluster test, Cluster cluster) {
         this.cluster = cluster;

@@ -5,6 +5,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.gateway.session.listing.Listings;
 import io.kestrel.gateway.session.reports.ReportSource;
 import io.kestrel.gateway.session.submit.Lease;
+import io.kestrel.gateway.session.submit.SharedSubmitter;
 import io.kestrel.gateway.session.submit.Submitter;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.MalformedException;
@@ -36,6 +37,7 @@ final class OmsGroup {
 
     final int number;
     final Submitter submitter;
+    final SharedSubmitter shared;
     final ReportSource source;
     final ReportFeed feed;
     final CatchUp catchUp;
@@ -66,6 +68,13 @@ final class OmsGroup {
                 nodeKey,
                 config.tuning().logSegmentBytes(),
                 config.gatewayAddresses().size() / config.groups("oms"));
+        this.shared = new SharedSubmitter(
+                (call, answer) -> {
+                    long id = send(call, answer);
+                    return () -> cancel(id);
+                },
+                platform::nanoTime,
+                platform::wakeBy);
         this.feed = new ReportFeed(platform, this, source);
         submitter.onStartingOver(feed::abandonIfFollowing);
         this.catchUp = new CatchUp(platform, feed, source);
@@ -152,6 +161,7 @@ final class OmsGroup {
     void poll(long nowNs) {
         saves.poll(nowNs, submitter.clock.isCurrent());
         caller.poll(nowNs);
+        shared.poll(nowNs);
         feed.poll(nowNs);
         catchUp.poll(nowNs);
         listings.poll(nowNs);

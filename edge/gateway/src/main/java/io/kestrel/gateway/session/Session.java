@@ -22,6 +22,9 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.Writer;
+import io.kestrel.protocol.shared.SharedAnswer;
+import io.kestrel.protocol.shared.SharedRequest;
+import io.kestrel.protocol.shared.TradeKey;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -82,7 +85,7 @@ public final class Session extends BaseSession {
             TraderPort port,
             long openedNs) {
         super(sessions, identity, origin, logon, port, openedNs);
-        this.watch = identity.scope() == Scope.WATCH ? new Watch(this) : null;
+        this.watch = identity.scope() == Scope.WATCH || port.sharesAccount() ? new Watch(this) : null;
 
         this.options = (logon.cancelOnDisconnect() ? Submission.CANCEL_ON_DISCONNECT : 0)
                 | (logon.takeOver() ? Submission.TAKE_OVER : 0);
@@ -112,7 +115,7 @@ public final class Session extends BaseSession {
         return heldByBroker;
     }
 
-    /** Whether its key only watches the account. */
+    /** Whether it has no login: its key only watches the account, or the account is shared. */
     public boolean watches() {
         return watch != null;
     }
@@ -133,7 +136,7 @@ public final class Session extends BaseSession {
 
     /** Watchers have a share between them, so that they cannot use up the trader's. */
     private AccountShare share() {
-        return sessions.shareOf(watches() ? -account : account);
+        return sessions.shareOf(identity.scope() == Scope.WATCH ? -account : account);
     }
 
     /** The trader has been sent all of its reports through this ID. Heartbeats carry it. */
@@ -201,6 +204,17 @@ public final class Session extends BaseSession {
         } else {
             lastRequest = request.number;
             passOn(request);
+        }
+    }
+
+    public TradeKey tradeKey() {
+        return new TradeKey(account, identity.serial(), secret);
+    }
+
+    /** Passes a shared account's request on. The answer does not come if the session closes first. */
+    public void submit(SharedRequest request, Consumer<SharedAnswer> answer) {
+        if (watch != null && !closed) {
+            watch.submit(request, requireNonNull(group).shared, answer);
         }
     }
 
@@ -548,6 +562,15 @@ public final class Session extends BaseSession {
     void end(Outcome outcome) {
         if (outcome == Submission.RETIRED_SECRET) {
             close(CloseCause.NOT_ALLOWED, KeyCheck.RETIRED);
+            return;
+        }
+        if (outcome == Submission.SHARED_ACCOUNT) {
+            close(
+                    CloseCause.NOT_ALLOWED,
+                    "account " + account
+                            + (watches()
+                                    ? " is not shared; see kestrel account-mode"
+                                    : " is shared, so it trades only over HTTP, and over WebSocket with \"shared\": true"));
             return;
         }
         switch (outcome) {

@@ -34,6 +34,11 @@ public interface TraderPort extends Pausable {
         sendReport(streamId, report);
     }
 
+    /** Whether the logon is one of many to a shared account, and so ousts nobody. */
+    default boolean sharesAccount() {
+        return false;
+    }
+
     /** Whether it needs {@link Session#listings} to hold what a report names. */
     default boolean namesSymbols() {
         return false;

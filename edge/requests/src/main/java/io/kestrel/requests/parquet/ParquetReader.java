@@ -11,11 +11,13 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 
@@ -79,7 +81,12 @@ public final class ParquetReader implements Closeable {
                 && value <= valueOf(known.getMax_value());
     }
 
+    /** A column that is newer than the file is all null. */
     public long[] read(int group, Column column) throws IOException {
+        RowGroup rows = footer.row_groups.get(group);
+        if (column.index() >= rows.columns.size()) {
+            return LongStream.generate(column::absent).limit(rows.num_rows).toArray();
+        }
         ColumnMetaData chunk = chunk(group, column);
         boolean coded = chunk.isSetDictionary_page_offset();
         ByteBuffer bytes =

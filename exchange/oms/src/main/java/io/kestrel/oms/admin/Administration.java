@@ -183,6 +183,8 @@ public final class Administration {
             markets.setTrading(trading, timeMs);
         } else if (change instanceof StopAccount stop) {
             stop(stop);
+        } else if (change instanceof OmsChange.SetShared mode) {
+            setShared(mode, timeMs);
         } else if (change instanceof SetLimits limits) {
             setFor(
                     limits.account(),
@@ -265,6 +267,14 @@ public final class Administration {
         state.accounts.setFlag(slot, Accounts.STOPPED, stop.stopped());
         if (stop.cancelOrders()) {
             matching.cancelOrders(slot);
+        }
+    }
+
+    private void setShared(OmsChange.SetShared mode, long timeMs) {
+        int slot = slotOf(mode.account());
+        refuseIf(!sessions.setShared(slot, mode.shared()), "this group has no room for another account that trades");
+        if (mode.forgetsFuture()) {
+            state.shared.forgetFuture(slot, timeMs);
         }
     }
 

@@ -95,6 +95,9 @@ final class AuditText {
         } else if (change instanceof StopAccount stop) {
             return (stop.stopped() ? "stop" : "resume") + " account " + stop.account()
                     + (stop.cancelOrders() ? " and cancel its orders" : "");
+        } else if (change instanceof OmsChange.SetShared mode) {
+            return "make account " + mode.account() + (mode.shared() ? " shared" : " numbered")
+                    + (mode.forgetsFuture() ? ", and forget its IDs from the future" : "");
         } else if (change instanceof SetLimits limits) {
             return "limit " + (limits.account() == 0 ? "accounts" : "account " + limits.account()) + " to "
                     + limits.ordersPerSecond() + " orders a second and " + limits.openOrders() + " open orders";

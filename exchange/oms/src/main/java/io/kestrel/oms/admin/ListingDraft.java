@@ -11,6 +11,7 @@ import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Change.Listed;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Terms;
@@ -170,9 +171,15 @@ public final class ListingDraft {
     }
 
     private Terms exactTerms(Instrument instrument) {
+        String advice = venue.has(Feature.NAMING_THE_FINEST_LOT)
+                ? Units.adviceOnLots(instrument, asset(instrument.base()), asset(instrument.quote()))
+                : "";
         implyUnits(instrument);
         return Units.exactTerms(
-                instrument, requireNonNull(asset(instrument.base())), requireNonNull(asset(instrument.quote())));
+                instrument,
+                requireNonNull(asset(instrument.base())),
+                requireNonNull(asset(instrument.quote())),
+                advice);
     }
 
     private void implyUnits(Instrument instrument) {

@@ -12,6 +12,7 @@ import io.kestrel.oms.tables.House;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OrderCursor;
 import io.kestrel.oms.tables.SentRequests;
+import io.kestrel.oms.tables.SharedOrders;
 import io.kestrel.oms.tables.UncountedReduces;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.Excerpt;
@@ -51,10 +52,12 @@ public final class Settlement {
     private final ChangeWriter changes;
 
     private final RecordWriter record;
+    private final SharedOrders sharedOrders;
     private final ResultReader results;
     private final OrderCursor order;
     private final Postings postings = new Postings();
     private final Trade trade = new Trade();
+    private long entryTimeMs;
 
     public Settlement(
             int omsGroup,
@@ -75,6 +78,7 @@ public final class Settlement {
         amends = state.amends;
         sent = state.sent;
         uncounted = state.uncounted;
+        sharedOrders = state.requestIds.orders;
         this.receipts = receipts;
         this.reporter = reporter;
         this.trades = trades;
@@ -99,6 +103,7 @@ public final class Settlement {
         if (lastSequence > receipts.through(group)) {
             return NodeMessage.Refusal.NOT_WANTED;
         }
+        entryTimeMs = timeMs;
         while (results.hasMore()) {
             changes.beforeResults(group, timeMs);
             apply(group, results.nextRun());
@@ -167,9 +172,23 @@ public final class Settlement {
         }
         order.countFill(fill.quantity, betterBy * fill.quantity);
         reporter.filled(order, fill, maker, postings, group, resultId);
-        record.result(order, fill, maker, fill.quantity, group, resultId);
+        keep(fill, maker, fill.quantity, group, resultId);
         order.take(fill.quantity);
         return true;
+    }
+
+    /** Records a result before its lots are taken off, and counts it towards the totals of a shared account's order. */
+    private void keep(FlatResult result, boolean maker, long lots, int group, long resultId) {
+        int shared = sharedOrders.find(order, maker ? result.makerRequest : result.request);
+        if (shared != Pool.NONE && result.kind == FlatResult.FILL) {
+            sharedOrders.charge(shared, -postings.units(Postings.FEE));
+        }
+        if (shared != Pool.NONE && lots == order.open()) {
+            sharedOrders.close(shared, order, result, entryTimeMs);
+            record.lastResult(shared, order, result, maker, group, resultId);
+        } else {
+            record.result(order, result, maker, lots, group, resultId);
+        }
     }
 
     /** Returns false for rates that no order can have. Earlier rules pass over them. */
@@ -189,13 +208,13 @@ public final class Settlement {
         results.find(result, OWN, order);
         boolean closes = result.quantity == order.open();
         if (result.kind == FlatResult.MISSED) {
-            record.result(order, result, OWN, order.open(), group, results.currentId());
+            keep(result, OWN, order.open(), group, results.currentId());
             onMissed(result);
         } else if (result.kind == FlatResult.AMENDED) {
             onAmended(result, group);
         } else if (covers(result) && (closes == (result.kind == FlatResult.CANCELLED) || !venue.hasRules2())) {
             reporter.released(order, result, causeOf(result, group));
-            record.result(order, result, OWN, result.quantity, group, results.currentId());
+            keep(result, OWN, result.quantity, group, results.currentId());
             release(result.quantity);
             if (!closes) {
                 order.onReduced();

@@ -53,6 +53,13 @@ public final class RequestDesk {
         }
     }
 
+    /** For a request that has been found wanting before it came here. */
+    void refuse(Incoming request, byte[] batch, Outcome outcome, long timeMs) {
+        if (numbers.use(request, batch)) {
+            numbers.refuse(request, batch, outcome, timeMs);
+        }
+    }
+
     private void onRequest(Incoming request, byte[] batch, long timeMs) {
         if (!numbers.use(request, batch)) {
             return;

@@ -4,6 +4,7 @@ import io.kestrel.oms.runs.Incoming;
 import io.kestrel.oms.tables.Accounts;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OrderCursor;
+import io.kestrel.oms.tables.SharedOrders;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.Instrument;
@@ -13,8 +14,10 @@ import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.machine.FlatResult;
 import io.kestrel.protocol.machine.Notice;
+import io.kestrel.protocol.shared.RequestId;
 import io.kestrel.state.Fields;
 import io.kestrel.state.LongArray;
+import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
 import java.util.stream.Stream;
 
@@ -24,6 +27,7 @@ public final class RecordWriter {
     private final VenueTable venue;
     private final Accounts accounts;
     private final Outbox outbox;
+    private final SharedOrders sharedOrders;
 
     /** One of each kind, because the collector makes storing a reference cost a memory fence. */
     private final OrderEvent[] events =
@@ -35,11 +39,13 @@ public final class RecordWriter {
     private long batchTimeMs;
     private long batchTickMs;
     private boolean timeIsDue;
+    private RequestId name = RequestId.NONE;
 
     RecordWriter(OmsState state, Outbox outbox) {
         venue = state.venue;
         accounts = state.accounts;
         this.outbox = outbox;
+        sharedOrders = state.requestIds.orders;
         matchedMs = state.sinceRules6.array(Instrument.MAX_MATCHING_GROUP + 1);
     }
 
@@ -66,6 +72,11 @@ public final class RecordWriter {
         timeIsDue = true;
     }
 
+    /** The requests that follow have this ID, until it is set back to {@link RequestId#NONE}. */
+    public void nameRequests(RequestId id) {
+        name = id;
+    }
+
     /** {@code group} and {@code place} are zero unless it has been sent on as it is. */
     public void request(long accountAddress, Incoming request, byte[] batch, Outcome outcome, int group, long place) {
         if (!venue.hasRules5()) {
@@ -90,6 +101,9 @@ public final class RecordWriter {
         out.u8(group)
                 .varint(place & (Recorded.PLACES - 1))
                 .bytes(batch, request.prefixStart, request.end - request.prefixStart);
+        if (name.high() != 0) {
+            out.varint(name.high()).varint(name.low());
+        }
         outbox.end();
     }
 
@@ -105,6 +119,13 @@ public final class RecordWriter {
                     .varint(timeMs);
             outbox.end();
         }
+    }
+
+    /** The same as {@link #result}, for the last of an order that has this row in {@link SharedOrders}. */
+    public void lastResult(int row, OrderCursor order, FlatResult result, boolean maker, int group, long resultId) {
+        sharedOrders.sumUp(row, events[result.kind]);
+        result(order, result, maker, order.open(), group, resultId);
+        sharedOrders.sumUp(Pool.NONE, events[result.kind]);
     }
 
     /** Called once the order has counted a fill or has its new terms, but before {@code lots} are taken off. */

@@ -19,6 +19,7 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.Submission;
+import io.kestrel.protocol.shared.TradeKey;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
 import java.util.function.Consumer;
@@ -144,20 +145,31 @@ public final class Logins {
         reporter.loggedIn(slot);
     }
 
+    /** Whether a key has been revoked or retired. */
+    public Outcome judge(TradeKey key) {
+        if (revocations.contains(key.identity())) {
+            return Outcome.REVOKED_KEY;
+        }
+        return state.venue.hasRules6() && revocations.isRetired(Scope.TRADE, key.secret())
+                ? Submission.RETIRED_SECRET
+                : Outcome.ACCEPTED;
+    }
+
     private Outcome judge(Submission login) {
         if (!accounts.isPlaced(login.account)) {
             return Outcome.UNKNOWN_ACCOUNT;
         }
-        if (revocations.contains(new Identity(Scope.TRADE, Integer.toString(login.account), login.keySerial))) {
-            return Outcome.REVOKED_KEY;
-        }
-        if (state.venue.hasRules6() && revocations.isRetired(Scope.TRADE, login.secret)) {
-            return Submission.RETIRED_SECRET;
+        Outcome key = judge(new TradeKey(login.account, login.keySerial, login.secret));
+        if (key != Outcome.ACCEPTED) {
+            return key;
         }
         if (brokers.hold(login.account)) {
             return Outcome.FENCED;
         }
         int slot = accounts.slot(login.account);
+        if (state.shared.isShared(slot)) {
+            return Submission.SHARED_ACCOUNT;
+        }
         // A token names one connection, and only that connection's gateway may repeat its login.
         if (state.venue.hasRules2()
                 && isLive(slot, login.token)
@@ -253,14 +265,42 @@ public final class Logins {
         return slot;
     }
 
-    /** Ousts the account's latest trader, if it has had one, as another client's login would. */
+    /** Hands the numbers of an account that has a slot to order management, or back to a trader. Returns false if there is no room. */
+    public boolean setShared(int slot, boolean shared) {
+        if (shared && !hasRoomFor(slot)) {
+            return false;
+        }
+        if (shared) {
+            windows.open(slot);
+            accounts.setFlag(slot, Accounts.DESCRIBES_ORDERS, true);
+            oust(slot, Submission.SHARED_ACCOUNT);
+        } else {
+            alertSharers(slot);
+        }
+        state.shared.setShared(slot, shared);
+        return true;
+    }
+
+    /** The connections of a shared account have no login to end. This makes each ask whether it may go on. */
+    private void alertSharers(int slot) {
+        if (state.shared.isShared(slot)) {
+            reporter.shutOut(Kind.SESSION_ENDED, accounts.getInt(slot, Accounts.ID), 0, Outcome.REVOKED_KEY);
+        }
+    }
+
     void giveWayToBroker(int slot) {
+        alertSharers(slot);
+        oust(slot, Outcome.FENCED);
+    }
+
+    /** Ousts the account's latest trader, if it has had one, as another client's login would. */
+    private void oust(int slot, Outcome cause) {
         long latest = accounts.detail(slot, Accounts.TOKEN);
         if (latest == 0) {
             return;
         }
         if (accounts.get(slot, Accounts.SESSION) != 0) {
-            expel(slot, Outcome.FENCED);
+            expel(slot, cause);
         }
         fixSessions.onLogin(slot);
         accounts.setDetail(slot, Accounts.OUSTED_TOKEN, latest);
@@ -334,6 +374,7 @@ public final class Logins {
 
     public void onKeyRevoked(int accountId, int keySerial) {
         int slot = accounts.slot(accountId);
+        alertSharers(slot);
         if (accounts.get(slot, Accounts.SESSION) != 0 && accounts.detail(slot, Accounts.KEY_SERIAL) == keySerial) {
             expel(slot, Outcome.REVOKED_KEY);
         }
@@ -344,6 +385,9 @@ public final class Logins {
         long ofTraders = origin.secretNumberFor(Scope.TRADE);
         boolean ofWatchers = origin.secretNumberFor(Scope.WATCH) != 0;
         for (int slot = 1; (ofTraders != 0 || ofWatchers) && slot <= accounts.lastSlot(); slot++) {
+            if (ofTraders != 0) {
+                alertSharers(slot);
+            }
             if (ofWatchers && accounts.has(slot, Accounts.DESCRIBES_ORDERS)) {
                 // Its watchers then ask about their keys.
                 reporter.shutOut(Kind.SESSION_ENDED, accounts.getInt(slot, Accounts.ID), 0, Outcome.REVOKED_KEY);

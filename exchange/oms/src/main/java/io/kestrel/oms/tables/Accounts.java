@@ -370,6 +370,14 @@ public final class Accounts {
         return small != 0 ? small : detail(slot, KEY_SERIAL);
     }
 
+    /** For a request that comes with no login. */
+    public void setKeySerial(int slot, int serial) {
+        if (detail(slot, KEY_SERIAL) != serial) {
+            setDetail(slot, KEY_SERIAL, serial);
+            repeatKeySerial(slot, serial);
+        }
+    }
+
     public void repeatKeySerial(int slot, int serial) {
         int small = serial <= SMALL_SERIALS ? serial : 0;
         setInt(slot, FLAGS, (getInt(slot, FLAGS) & ~(SMALL_SERIALS << Byte.SIZE)) | small << Byte.SIZE);

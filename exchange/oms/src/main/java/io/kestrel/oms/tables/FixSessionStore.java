@@ -55,13 +55,21 @@ public final class FixSessionStore {
     private final VenueTable venue;
     private final Capacities capacities;
     private final ClientOrderIds ids;
+    private final RequestIds requestIds;
     private final Table books;
     private final Table notes;
     private final Pool chunks;
     /** By an account's slot: the number of its session's latest save. */
     private final Table lastSaves;
 
-    FixSessionStore(Memory memory, Accounts accounts, VenueTable venue, Capacities capacities, ClientOrderIds ids) {
+    FixSessionStore(
+            Memory memory,
+            Accounts accounts,
+            VenueTable venue,
+            Capacities capacities,
+            ClientOrderIds ids,
+            RequestIds requestIds) {
+        this.requestIds = requestIds;
         this.ids = ids;
         this.accounts = accounts;
         this.venue = venue;
@@ -224,7 +232,7 @@ public final class FixSessionStore {
 
     /** The memory that all notes and client order IDs take. */
     long bytes() {
-        return memoryFor(books.get(books.find(0, 0), BYTES)) + ids.bytes();
+        return memoryFor(books.get(books.find(0, 0), BYTES)) + ids.bytes() + requestIds.bytes();
     }
 
     /** Newcomers are refused at the capacity, so that the table's reserve lets those who have notes go on. */

@@ -110,6 +110,10 @@ public final class OrderCursor {
         return orders.filled(address);
     }
 
+    long improvement() {
+        return orders.improvement(address);
+    }
+
     /** Opens the order that a request enters, unless the amount is not available. The cursor must then be moved. */
     public boolean freezeAndOpen(Incoming request, int matchingGroup, long amount) {
         int slot = account.slot();

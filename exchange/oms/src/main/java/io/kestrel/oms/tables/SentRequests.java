@@ -121,6 +121,10 @@ public final class SentRequests {
         partsLeft.set(partsLeft.insert(slot, number), 0, parts);
     }
 
+    boolean awaitsParts(int slot, long number) {
+        return partsLeft.find(slot, number) != Pool.NONE;
+    }
+
     /** Returns whether it was the last that the request needed. */
     public boolean answerPart(int slot, long number) {
         int row = partsLeft.find(slot, number);

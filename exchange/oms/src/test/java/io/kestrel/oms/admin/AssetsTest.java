@@ -26,6 +26,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +76,32 @@ class AssetsTest {
     }
 
     @Test
+    void theLotThatARefusalNamesListsAndNoPartOfItDoes() {
+        SplittableRandom random = new SplittableRandom(73);
+        TestOms oms = group();
+        for (int id = 11; id < 211; id++) {
+            int base = 1_000 + id;
+            int quote = 2_000 + id;
+            if (random.nextBoolean()) {
+                oms.apply(name(base, "B" + id, random.nextInt(9)));
+            }
+            oms.apply(name(quote, "Q" + id, random.nextInt(7)));
+            String tick = BigDecimal.valueOf(random.nextLong(1, 30), random.nextInt(5))
+                    .toPlainString();
+            String refusal = failure(oms, list(new Instrument(id, "S" + id, tick, "0.00000000000001", 1, base, quote)));
+            BigDecimal finest = new BigDecimal(refusal.substring(refusal.lastIndexOf(' ') + 1));
+
+            for (int parts : new int[] {2, 5, 10}) {
+                String finer = finest.divide(BigDecimal.valueOf(parts)).toPlainString();
+                assertThat(failure(oms, list(new Instrument(id, "S" + id, tick, finer, 1, base, quote))))
+                        .isNotEmpty()
+                        .endsWith(" " + finest.toPlainString());
+            }
+            oms.apply(list(new Instrument(id, "S" + id, tick, finest.toPlainString(), 1, base, quote)));
+        }
+    }
+
+    @Test
     void aListingThatCannotSettleExactlyIsRefusedWhole() {
         TestOms oms = group();
         oms.apply(name(USD, "USD", 2));
@@ -83,7 +110,7 @@ class AssetsTest {
 
         assertThat(failure(oms, list(exact, BTC_USD)))
                 .isEqualTo("BTC-USD cannot settle exactly: its tick x lot, 0.0000001, is not a whole number of units "
-                        + "of asset 100 USD (unit 0.01)");
+                        + "of asset 100 USD (unit 0.01); at this tick, the finest lot that works is 1");
         assertThat(failure(oms, list(new Instrument(12, "E", "100", "0.0001", 1, ETH, USD))))
                 .contains("its lot, 0.0001, is not a whole number");
         assertThat(failure(oms, list(new Instrument(12, "E", "1", "1" + "0".repeat(17), 1, ETH, USD))))

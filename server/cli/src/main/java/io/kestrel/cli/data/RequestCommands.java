@@ -13,10 +13,12 @@ import io.kestrel.operations.verify.Drain;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.shared.RequestId;
 import io.kestrel.requests.AccountRecord;
 import io.kestrel.requests.PartTable;
 import io.kestrel.requests.RecordGap;
 import io.kestrel.requests.RequestRecord;
+import io.kestrel.requests.RequestTable;
 import io.kestrel.requests.Results;
 import io.kestrel.requests.parquet.Column;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -121,9 +124,8 @@ public final class RequestCommands {
             new AccountRecord(record, account).read(table, firstMs, lastMs, row -> {
                 if (!results || Results.RESULT_ID.isIn(row) || Results.kindOf(row) == OrderEvent.Kind.TRIGGERED) {
                     head(table, out);
-                    out.text(table.columns().stream()
-                            .map(column -> cell(column, row))
-                            .collect(Collectors.joining(",", "", "\n")));
+                    out.text(
+                            printed(table).map(column -> cell(column, row)).collect(Collectors.joining(",", "", "\n")));
                 }
             });
         }
@@ -187,13 +189,27 @@ public final class RequestCommands {
         private void head(PartTable table, Output out) {
             if (!headed) {
                 headed = true;
-                out.row(table.columns().stream().map(Column::name).toArray());
+                out.row(printed(table)
+                        .map(column -> isId(column) ? "client_order_id" : column.name())
+                        .toArray());
             }
+        }
+
+        /** The two halves of an ID are printed as one. */
+        private static Stream<Column> printed(PartTable table) {
+            return table.columns().stream().filter(column -> !column.name().equals(RequestTable.ID_LOW.name()));
+        }
+
+        private static boolean isId(Column column) {
+            return column.name().equals(RequestTable.ID_HIGH.name());
         }
 
         private static String cell(Column column, long[] row) {
             if (!column.labels().isEmpty() || !column.isIn(row)) {
                 return column.label(row);
+            }
+            if (isId(column)) {
+                return new RequestId(column.of(row), row[column.index() + 1]).toString();
             }
             return column.form() == Column.Form.TIME
                     ? TimeArgument.print(column.of(row))

@@ -2,6 +2,7 @@ package io.kestrel.cli.venue;
 
 import io.kestrel.cli.common.ClusterCommand;
 import io.kestrel.cli.common.Output;
+import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Bounds;
 import io.kestrel.operations.Cluster;
 import io.kestrel.protocol.Asset;
@@ -64,6 +65,10 @@ public final class AssetCommands {
             Asset asset = asset();
             cluster.venue().name(new OmsChange.AddAsset(asset, revalue));
             System.out.println("asset " + id + " is " + symbol + ", and counts units of " + asset.unit());
+            List<OmsClient> groups = cluster.venue().groups();
+            System.out.println((groups.size() == 1 ? "all accounts" : "each order-management group's accounts")
+                    + " can be given at most "
+                    + asset.amount(groups.get(0).venue().supplyCap()) + " " + symbol + " in all");
         }
 
         private Asset asset() {

@@ -10,6 +10,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The commands that restrict the venue, an instrument or an account. */
 public final class TradingCommands {
@@ -94,6 +95,36 @@ public final class TradingCommands {
         public void run(Cluster cluster) {
             cluster.venue().holderOf(account).change(new OmsChange.StopAccount(account, false, false));
             System.out.println("account " + account + " may trade");
+        }
+    }
+
+    @Command(
+            name = "account-mode",
+            description = "Let an account trade from many connections and over HTTP, or from one numbered session.")
+    public static final class AccountMode extends ClusterCommand {
+        /** As they are typed. */
+        private enum Mode {
+            shared,
+            numbered
+        }
+
+        @Option(names = "--account", paramLabel = "A", required = true)
+        private int account;
+
+        @Parameters(paramLabel = "MODE", description = "shared or numbered.")
+        private Mode mode = Mode.numbered;
+
+        @Option(
+                names = "--forget-future-ids",
+                description = "After set-time has set the date back: take IDs of today's date again.")
+        private boolean forgetsFuture;
+
+        @Override
+        public void run(Cluster cluster) {
+            cluster.venue()
+                    .holderOf(account)
+                    .change(new OmsChange.SetShared(account, mode == Mode.shared, forgetsFuture));
+            System.out.println("account " + account + " is " + mode);
         }
     }
 

@@ -50,6 +50,7 @@ public final class OmsProgram implements Program {
     private final int number;
     private final InputControl input;
     private final Batches batches;
+    private final SharedInput shared;
     private final MemorySurvey memory;
     private final DeadlineClock deadlines;
     private final HeldReplies replies;
@@ -79,6 +80,7 @@ public final class OmsProgram implements Program {
                 node.proposer(),
                 new Survey(platform, node.key()),
                 node.config());
+        shared = new SharedInput(node, input, deadlines);
         replies = new HeldReplies(node);
         closings = new ClosingDesk(node);
         // Gateways read reports from followers.
@@ -141,6 +143,8 @@ public final class OmsProgram implements Program {
                                     doubt.isEmpty()
                                             ? new NodeMessage.Reply(call, reply)
                                             : new NodeMessage.Rejected(call, doubt))));
+        } else if (Codec.isOfKind(command, OmsCall.SubmitShared.class)) {
+            shared.onCommand(call, command, answer);
         } else if (Codec.isOfKind(command, OmsCall.TellReturns.class)) {
             replied.accept(Upkeep.NOTHING);
         } else if (Codec.isOfKind(command, OmsCall.CloseDays.class)) {

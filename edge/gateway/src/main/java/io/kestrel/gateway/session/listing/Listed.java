@@ -1,6 +1,7 @@
 package io.kestrel.gateway.session.listing;
 
 import io.kestrel.protocol.Instrument;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Spelling;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -29,6 +30,14 @@ public record Listed(
 
     public static Listed of(Instrument one) {
         return of(one, one.symbol(), false, false);
+    }
+
+    public static Listed of(OmsReply.Listing listing) {
+        return of(
+                listing.instrument(),
+                listing.instrument().symbol(),
+                listing.terms().retired(),
+                false);
     }
 
     static Listed of(Instrument one, String tradedAs, boolean retired, boolean relisted) {

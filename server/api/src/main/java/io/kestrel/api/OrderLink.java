@@ -1,0 +1,88 @@
+package io.kestrel.api;
+
+import io.kestrel.client.GroupClient;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.OmsClient;
+import io.kestrel.protocol.Feature;
+import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.shared.RequestId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+
+/** The link that takes orders to one order-management group, and what its answers say of the venue's date. For any thread. */
+final class OrderLink {
+    /** The date may be set meanwhile. */
+    private static final long READING_LIFE_NS = 2_000_000_000;
+
+    /** The date was at least this when the answer came. */
+    private record Reading(long dateMs, long floorMs, long heardNs) {}
+
+    private final GroupClient group;
+    private final OmsClient queries;
+    private final Recent<OmsReply> question = new Recent<>(Duration.ofMillis(100), this::ask);
+    private volatile Reading reading = new Reading(0, 0, System.nanoTime() - READING_LIFE_NS);
+    private volatile boolean hasRules;
+
+    OrderLink(GroupClient group, OmsClient queries) {
+        this.group = group;
+        this.queries = queries;
+    }
+
+    /** It never fails: a call that has no answer in time gets {@link OmsReply.Failed}. */
+    CompletableFuture<OmsReply> call(OmsCall call) {
+        DirectBuffer body = OmsCall.CODEC.encode(call);
+        return CompletableFuture.completedFuture(body)
+                .thenCompose(same -> group.callAsync(call instanceof OmsCall.Query, body, Backend.TIMEOUT))
+                .thenApply(answer -> note(OmsReply.CODEC.decode(answer)))
+                .exceptionally(failure -> new OmsReply.Failed(String.valueOf(failure.getMessage())));
+    }
+
+    /** A leader of an earlier release would close the link that brought it any call about shared accounts. It may block. */
+    void requireRules() {
+        hasRules = hasRules || Feature.SHARED_ACCOUNTS.isIn(queries.venue().rulesVersion());
+        if (!hasRules) {
+            throw new Refusal(503, Feature.SHARED_ACCOUNTS.refusal());
+        }
+    }
+
+    boolean knowsDate() {
+        return System.nanoTime() - reading.heardNs < READING_LIFE_NS;
+    }
+
+    /** Blocks unless it {@link #knowsDate}. */
+    OrderLink learnDate() {
+        if (!knowsDate() && question.get() instanceof OmsReply.Failed failed) {
+            throw new KestrelException(failed.cause());
+        }
+        return this;
+    }
+
+    long dateMs() {
+        Reading latest = reading;
+        return latest.dateMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - latest.heardNs);
+    }
+
+    /** Just after a recovery, only IDs from a few seconds ahead are taken. */
+    RequestId newId() {
+        long nowMs = dateMs();
+        long timeMs = Math.min(Math.max(nowMs, reading.floorMs + 1), nowMs + RequestId.MOST_AHEAD_MS);
+        return RequestId.at(timeMs, ThreadLocalRandom.current());
+    }
+
+    private OmsReply ask() {
+        requireRules();
+        return call(new OmsCall.SubmitShared(List.of())).join();
+    }
+
+    private OmsReply note(OmsReply reply) {
+        if (reply instanceof OmsReply.SharedAnswers answers && answers.timeMs() != 0) {
+            reading = new Reading(answers.timeMs(), answers.floorMs(), System.nanoTime());
+        }
+        return reply;
+    }
+}
