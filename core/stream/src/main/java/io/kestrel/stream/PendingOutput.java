@@ -79,11 +79,20 @@ public final class PendingOutput extends MemoryOutbox {
         if (!earlier.isEmpty()) {
             earlier.forEach(step -> step.accept(buffer));
         }
-        buffer.append(block());
+        deliver(block(), trimmed, buffer);
+        onDelivered();
+    }
+
+    public static void deliver(Block block, Position trimmed, MessageBuffer buffer) {
+        buffer.append(block);
         if (!trimmed.equals(buffer.trimmed())) {
             buffer.trim(trimmed);
         }
-        onDelivered();
+    }
+
+    /** Whether it has more to deliver than its {@link #block} and its trim. */
+    public boolean hasSkipped() {
+        return !earlier.isEmpty();
     }
 
     public void onDelivered() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -91,6 +92,47 @@ class MatchingPropertiesTest {
 
         assertThat(Rules.CODEC.decode(new Venue().newMachine().onCommand(start, 1)))
                 .isEqualTo(new Rules(5, 5));
+    }
+
+    /** The reference never sees the blocks that are undone, of which the last may be paused. */
+    @Property(tries = 60, seed = "6", shrinking = ShrinkingMode.OFF)
+    void blocksThatAreUndoneLeaveNoTrace(@ForAll long seed) {
+        Venue venue = new Venue();
+        RandomFlow flow = new RandomFlow(seed);
+        for (int undo = 0; undo < 8; undo++) {
+            for (int block = 0; block < 10; block++) {
+                venue.trade(flow.nextBlock());
+            }
+            MatchingMachine old = venue.machine;
+            byte[] before = bytesOf(old.image());
+            long resultId = venue.lastResultId();
+            List<List<Request>> undone =
+                    Stream.generate(flow::nextBlock).limit(3).toList();
+            for (List<Request> block : undone.subList(0, 2)) {
+                old.mark();
+                venue.apply(old, venue.completed(block));
+                // It fills caches, which are in the image.
+                old.onQuery(BookCall.CODEC.encode(new BookCall.GetLevels(flow.firstInstrument(), undo % 2 == 0, 0)));
+            }
+            old.onBlock("orders-1-1", Venue.block(venue.completed(undone.get(2))), 0);
+
+            venue.rewindResultsTo(resultId);
+            venue.machine = venue.newMachine();
+            venue.machine.takeOverUndone(old);
+            old.discard();
+
+            assertThat(bytesOf(venue.machine.image())).isEqualTo(before);
+        }
+    }
+
+    private static byte[] bytesOf(Image image) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (boolean more = true; more; ) {
+            ByteBuffer chunk = ByteBuffer.allocate(1 << 16);
+            more = image.writeTo(chunk);
+            bytes.write(chunk.array(), 0, chunk.position());
+        }
+        return bytes.toByteArray();
     }
 
     @Property(tries = 60, seed = "2", shrinking = ShrinkingMode.OFF)

@@ -83,6 +83,12 @@ public final class Venue {
         return expected;
     }
 
+    /** Gives amends what order management would add, by the reference's present book. */
+    List<Request> completed(List<Request> requests) {
+        requests.forEach(reference::completeAmend);
+        return requests;
+    }
+
     public List<String> trade(Request... requests) {
         return trade(List.of(requests));
     }

@@ -19,6 +19,9 @@ public sealed interface PeerMessage {
     /** Until these have, a member may keep no quick digest of a check, at which a snapshot can end. */
     int SNAPSHOT_DIGESTS_SINCE_RULES = 7;
 
+    /** Until these have, a member may ignore the digests of entries that are not committed, and would then release nothing under load. */
+    int EARLY_DIGESTS_SINCE_RULES = 7;
+
     /**
      * Opens a link, so that a node at a wrong address is noticed. It is answered by another, and sent again when the
      * sender's roll or proofs change. So it speaks for every request for a vote and every append that follows it.

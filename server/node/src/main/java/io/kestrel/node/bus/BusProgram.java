@@ -60,8 +60,7 @@ public final class BusProgram implements Program {
     /** A member that may not know all of its consumers trims nothing. */
     @Override
     public Route routeOf(MessageBuffer buffer) {
-        LongSupplier consumedId =
-                () -> consumerCopy.isRecalled() ? node.adapter().machine().trimLimit(buffer.name()) : 0;
+        LongSupplier consumedId = () -> consumerCopy.isRecalled() ? consumedId(buffer.name(), Long.MAX_VALUE) : 0;
         TrimMargin margin = new TrimMargin(
                 TimeUnit.MILLISECONDS.toNanos(node.routes().config().tuning().trimMarginMs()));
         Route route = new Route(buffer, node.proposer(), consumedId, () -> {
@@ -70,6 +69,11 @@ public final class BusProgram implements Program {
         });
         // A guest has a share of its own, and must not be able to stop trading.
         return isForGuests(buffer.name()) ? route.apart() : route;
+    }
+
+    @Override
+    public long consumedId(String stream, long tailId) {
+        return Math.min(tailId, ((BusMachine) node.adapter().machine()).consumedId(stream));
     }
 
     /** It only keeps the streams of others. */

@@ -339,7 +339,7 @@ public final class LeaderDesk {
                 stream,
                 attempt,
                 tail,
-                adapter.machine().consumedId(stream, tail.id()),
+                program.consumedId(stream, tail.id()),
                 pressureOn(stream),
                 RemoteClock.nonZero(RemoteClock.millisOf(platform.nanoTime())));
     }

@@ -71,6 +71,11 @@ public interface Program extends Routes.Router {
         return false;
     }
 
+    /** How much of an input stream its sender may trim, given that this group has committed it through the tail. */
+    default long consumedId(String stream, long tailId) {
+        return tailId;
+    }
+
     default void onReceiptsProposed(String stream, long lastSequence) {}
 
     /** After a forced admission, for a machine that has its own list of revoked keys. */
