@@ -22,6 +22,7 @@ final class Staging {
     private static final int MOST_SPARES = 8;
 
     /** {@code memory} holds the outputs' messages, which have {@code bytes} in all. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Stretch(
             List<Applied> commands,
             List<PendingOutputs.Staged> outputs,
