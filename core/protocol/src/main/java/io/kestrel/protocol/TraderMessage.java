@@ -38,6 +38,7 @@ public sealed interface TraderMessage {
      * @param streamId the latest stream ID that the trader was given along with them, or zero
      * @param clockMs a reading of the steady clock that the trader's deadlines go by; zero if they go by the log's time
      * @param hearsMarkets whether to send each {@link Report.Kind#MARKET} that comes during the session
+     * @param hearsEarly whether to send {@link AcceptedEarly}
      */
     @Tag(3)
     record Logon(
@@ -50,7 +51,8 @@ public sealed interface TraderMessage {
             boolean cancelOnDisconnect,
             int heartbeatMs,
             @Since(5) long clockMs,
-            @Since(5) boolean hearsMarkets)
+            @Since(5) boolean hearsMarkets,
+            @Since(7) boolean hearsEarly)
             implements TraderMessage {
         public static final int MIN_HEARTBEAT_MS = 20;
         public static final int MAX_HEARTBEAT_MS = 300_000;
@@ -65,6 +67,31 @@ public sealed interface TraderMessage {
                 boolean cancelOnDisconnect,
                 int heartbeatMs) {
             this(version, token, takeOver, resume, lastReport, streamId, cancelOnDisconnect, heartbeatMs, 0, false);
+        }
+
+        public Logon(
+                int version,
+                long token,
+                boolean takeOver,
+                boolean resume,
+                long lastReport,
+                long streamId,
+                boolean cancelOnDisconnect,
+                int heartbeatMs,
+                long clockMs,
+                boolean hearsMarkets) {
+            this(
+                    version,
+                    token,
+                    takeOver,
+                    resume,
+                    lastReport,
+                    streamId,
+                    cancelOnDisconnect,
+                    heartbeatMs,
+                    clockMs,
+                    hearsMarkets,
+                    false);
         }
 
         /** Names one connection: a client's random 40 bits, then its count of attempts, from 1. */
@@ -171,4 +198,8 @@ public sealed interface TraderMessage {
     /** A broker's reports of one group, from its cursor through this mark, are no longer kept. */
     @Tag(15)
     record BrokerReportsLost(BrokerCursor.Mark through) implements TraderMessage {}
+
+    /** Matching has committed a request. This may be missed, repeated or late, and the numbered report says the same. */
+    @Tag(16)
+    record AcceptedEarly(long request, int group, long sequence) implements TraderMessage {}
 }

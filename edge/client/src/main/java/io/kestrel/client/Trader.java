@@ -91,6 +91,16 @@ public final class Trader extends Account implements AutoCloseable {
         }
 
         @Override
+        public boolean hearsEarly() {
+            return user.hearsEarly();
+        }
+
+        @Override
+        public void onAcceptedEarly(TraderMessage.AcceptedEarly early) {
+            user.onAcceptedEarly(early);
+        }
+
+        @Override
         public void onReportsLost(long afterReport) {
             user.onReportsLost(afterReport);
         }

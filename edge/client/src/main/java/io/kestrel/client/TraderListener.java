@@ -14,6 +14,14 @@ public interface TraderListener extends SessionListener {
     /** After the first logon and each later one. Requests may be sent from the first on, connected or not. */
     default void onLoggedOn(TraderMessage.LoggedOn loggedOn) {}
 
+    /** Whether the logon asks for {@link #onAcceptedEarly}. */
+    default boolean hearsEarly() {
+        return false;
+    }
+
+    /** Matching has committed a request that is still unanswered. This may be missed or repeated, and its answer will say the same. */
+    default void onAcceptedEarly(TraderMessage.AcceptedEarly early) {}
+
     /** The reports after this number are no longer kept. Forget the account's orders: a snapshot follows. */
     default void onReportsLost(long afterReport) {}
 

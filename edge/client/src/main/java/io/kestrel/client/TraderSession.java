@@ -106,7 +106,8 @@ public final class TraderSession extends Conversation {
                 options.cancelOnDisconnect(),
                 options.heartbeatMs(),
                 clockMs,
-                listener.hearsMarkets());
+                listener.hearsMarkets(),
+                listener.hearsEarly());
     }
 
     @Override
@@ -122,6 +123,8 @@ public final class TraderSession extends Conversation {
             listener.onReportsLost(lost.afterReport());
         } else if (message instanceof TraderMessage.Snapshot part) {
             onSnapshot(part);
+        } else if (message instanceof TraderMessage.AcceptedEarly early) {
+            onAcceptedEarly(early);
         } else {
             return false;
         }
@@ -209,6 +212,14 @@ public final class TraderSession extends Conversation {
         } else if (report.request < unanswered.next() && unanswered.firstFrom(report.request) == report.request) {
             doubted.hold(report);
             flushSoon();
+        }
+    }
+
+    /** What an earlier run sent under a number may differ from what this one has. */
+    private void onAcceptedEarly(TraderMessage.AcceptedEarly early) {
+        long request = early.request();
+        if (request > foreignRequest && request < unanswered.next() && unanswered.firstFrom(request) == request) {
+            listener.onAcceptedEarly(early);
         }
     }
 

@@ -35,6 +35,11 @@ record JsonReplies(Listings listings, boolean folds) {
         return counter(new JsonMessage("reports_lost"), "after_report", afterReport);
     }
 
+    JsonMessage acceptedEarly(TraderMessage.AcceptedEarly early) {
+        JsonMessage json = new JsonMessage("accepted_early").put("request", early.request());
+        return counter(json.put("group", early.group()), "sequence", early.sequence());
+    }
+
     /** Writes over {@code json}. */
     JsonMessage report(Report report, long streamId, JsonMessage json) {
         json.restart(report.kind);

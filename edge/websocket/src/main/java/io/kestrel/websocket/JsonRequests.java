@@ -47,7 +47,8 @@ final class JsonRequests {
                 fields.flag("cancel_on_disconnect", false),
                 (int) fields.number("heartbeat_ms", 0, Integer.MAX_VALUE, DEFAULT_HEARTBEAT_MS),
                 time(fields, "clock_ms"),
-                fields.flag("markets", false));
+                fields.flag("markets", false),
+                fields.flag("early", false));
     }
 
     /** A time on the trader's clock, or zero if the message has none. */

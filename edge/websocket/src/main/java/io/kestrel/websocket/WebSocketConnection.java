@@ -263,6 +263,8 @@ final class WebSocketConnection extends TextConnection<JsonFields>
             send(requireNonNull(replies).reportsLost(lost.afterReport()));
         } else if (message instanceof TraderMessage.BrokerReportsLost lost) {
             send(requireNonNull(broker).reportsLost(lost));
+        } else if (message instanceof TraderMessage.AcceptedEarly early) {
+            send(requireNonNull(replies).acceptedEarly(early));
         } else {
             send(requireNonNull(replies).snapshot((TraderMessage.Snapshot) message));
         }

@@ -3,12 +3,14 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Trader;
 import io.kestrel.platform.real.Keys;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.testkit.Checkout;
 import java.io.BufferedReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,26 @@ class WebSocketTest extends SharedVenue {
             json.send("{'type':'cancel_all','request':3,'symbol':'DEC/USD'}").expect("{'type':'accepted'}");
             json.expect("{'type':'cancelled','request':1,'quantity':'1.5','open':'0.0'}");
             json.send("{'type':'get_order','request':1}").expect("{'type':'order','stage':'closed'}");
+        }
+    }
+
+    @Test
+    void anEarlyAnswerSaysWhatTheReportDoes() throws Exception {
+        try (JsonTrader json = logOn(18, 1, ",'early':true")) {
+            Map<Long, Long> early = new HashMap<>();
+            Map<Long, Long> numbered = new HashMap<>();
+            for (int request = 1; request <= 20; request++) {
+                json.send(order(request, "I1", "1"));
+                while (numbered.size() < request) {
+                    JsonNode answer = json.expect("{'group':1}");
+                    (answer.get("type").asText().equals("accepted_early") ? early : numbered)
+                            .put(
+                                    answer.get("request").asLong(),
+                                    answer.get("sequence").asLong());
+                }
+            }
+            assertThat(early).isNotEmpty();
+            assertThat(numbered).containsAllEntriesOf(early);
         }
     }
 

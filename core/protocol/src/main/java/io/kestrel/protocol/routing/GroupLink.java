@@ -126,6 +126,10 @@ public final class GroupLink {
         return roll;
     }
 
+    public @Nullable Link leader() {
+        return leader;
+    }
+
     public boolean isLeader(Link member) {
         return member.equals(leader);
     }

@@ -1,6 +1,7 @@
 package io.kestrel.gateway.session;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.gateway.session.reports.EarlyReading;
 import io.kestrel.gateway.session.reports.FeedHistory;
 import io.kestrel.gateway.session.reports.Reading;
 import io.kestrel.gateway.session.reports.ReportReader;
@@ -8,9 +9,11 @@ import io.kestrel.gateway.session.reports.ReportSource;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.CloseCause;
+import io.kestrel.protocol.EarlyAnswers;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Report;
+import io.kestrel.protocol.TraderMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -43,6 +46,7 @@ final class ReportFeed implements Reading.Sink {
     private final Platform platform;
     private final OmsGroup group;
     private final Reading reading;
+    private final EarlyReading early;
     private final FeedHistory history = new FeedHistory();
     /** The newest of each account's sessions, which leads to the older. Apart from watchers, only one of them is ever logged on. */
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
@@ -58,6 +62,7 @@ final class ReportFeed implements Reading.Sink {
         this.platform = platform;
         this.group = group;
         this.reading = source.newLiveReading(this);
+        this.early = source.newEarlyReading(body -> EarlyAnswers.forEach(body, lastId, this::onAcceptedEarly));
         this.retryNs = platform.nanoTime();
     }
 
@@ -83,6 +88,7 @@ final class ReportFeed implements Reading.Sink {
         session.older = newest;
         sessions.put(session.account(), session);
         reading.add(session.account());
+        reviewEarly(session);
         reading.whenPicked(() -> session.guard(session::logIn));
         findTailIfIdle();
         return true;
@@ -130,6 +136,31 @@ final class ReportFeed implements Reading.Sink {
                 reading.remove(session.account());
             } else {
                 sessions.put(session.account(), session.older);
+            }
+        }
+        reviewEarly(session);
+    }
+
+    private void reviewEarly(Session comingOrGoing) {
+        if (hearsEarly(comingOrGoing)) {
+            int account = comingOrGoing.account();
+            early.set(account, chainOf(sessions.get(account)).stream().anyMatch(ReportFeed::hearsEarly));
+        }
+    }
+
+    private static boolean hearsEarly(Session session) {
+        return session.logon.hearsEarly() && !session.watches();
+    }
+
+    /** A trader who has reports waiting gains nothing by it. */
+    private void onAcceptedEarly(TraderMessage.AcceptedEarly answer, int account) {
+        for (Session each = sessions.get(account); each != null; each = each.older) {
+            Session session = each;
+            if (hearsEarly(session)
+                    && session.isLoggedOn()
+                    && !session.closed
+                    && session.port.queuedBytes() <= Sessions.LEAST_QUEUED_BYTES) {
+                session.guard(() -> session.port.send(answer));
             }
         }
     }

@@ -17,6 +17,7 @@ import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Codec;
+import io.kestrel.protocol.EarlyAnswers;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
@@ -55,6 +56,7 @@ public final class OmsProgram implements Program {
     private final DeadlineClock deadlines;
     private final HeldReplies replies;
     private final ClosingDesk closings;
+    private final EarlyAnswerDesk early;
     private final LedgerVotes<Recorded.Point> releases = new LedgerVotes<>();
 
     /** By matching group. Every turn walks it by index, since an iterator would be garbage. */
@@ -83,6 +85,7 @@ public final class OmsProgram implements Program {
         shared = new SharedInput(node, input, deadlines);
         replies = new HeldReplies(node);
         closings = new ClosingDesk(node);
+        early = new EarlyAnswerDesk(node);
         // Gateways read reports from followers.
         node.replica().serveFromFollowers();
         addIntakes();
@@ -112,6 +115,11 @@ public final class OmsProgram implements Program {
         } else if (message instanceof NodeMessage.SubscribeAccounts subscribe
                 && subscribe.stream().equals(Streams.reports(number))) {
             node.feeds().onSubscribe(session, subscribe);
+        } else if (message instanceof NodeMessage.ChangeAccounts change && change.subscription() == EarlyAnswers.CALL) {
+            early.onChange(session, change);
+        } else if (message instanceof NodeMessage.Append append) {
+            early.onAppend(session, append);
+            return false;
         } else if (message instanceof NodeMessage.GoOnFrom given
                 && given.published().stream().allMatch(tail -> tail.name().equals(Streams.changes(number)))
                 && given.claims().stream()
@@ -167,6 +175,7 @@ public final class OmsProgram implements Program {
             deadlines.poll(machine(), nowNs);
             closings.logGuess(machine());
             input.poll(machine(), nowNs);
+            early.lookAt(machine());
         }
     }
 
@@ -215,6 +224,7 @@ public final class OmsProgram implements Program {
         batches.clear();
         replies.clear();
         closings.onLeadChanged();
+        early.onLeadChanged();
     }
 
     @Override
@@ -226,6 +236,7 @@ public final class OmsProgram implements Program {
     public void forget(CallerSession session) {
         batches.forget(session);
         replies.forget(session);
+        early.forget(session);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Result;
 import io.kestrel.protocol.TradeId;
+import io.kestrel.protocol.TraderMessage;
 import io.kestrel.protocol.Writer;
 import io.kestrel.simulator.check.Violation.Rule;
 import java.util.ArrayList;
@@ -152,6 +153,15 @@ public final class TraderTranscript {
         Answer earlier = answers.put(report.request, answer);
         if (earlier != null && !earlier.equals(answer)) {
             throw new Violation(Rule.EXACTLY_ONCE, "after " + earlier + " came: " + report);
+        }
+    }
+
+    /** Its answer must say the same, whenever that comes. */
+    public void onAcceptedEarly(TraderMessage.AcceptedEarly early) {
+        Answer answer = new Answer(Outcome.ACCEPTED, early.group(), early.sequence());
+        Answer earlier = answers.put(early.request(), answer);
+        if (earlier != null && !earlier.equals(answer)) {
+            throw new Violation(Rule.EXACTLY_ONCE, "after " + earlier + " came: " + early);
         }
     }
 

@@ -204,6 +204,16 @@ public final class Traders {
         }
 
         @Override
+        public boolean hearsEarly() {
+            return record.cancelsOnDisconnect();
+        }
+
+        @Override
+        public void onAcceptedEarly(TraderMessage.AcceptedEarly early) {
+            record.onAcceptedEarly(early);
+        }
+
+        @Override
         public void onAnswer(Report answer) {
             record.onAnswer(answer);
             deadlines.remove(answer.request);

@@ -12,6 +12,8 @@ import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.routing.GroupLink;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's readings of an order-management group's reports, from the members that its {@link NearFollower} chooses. */
@@ -20,6 +22,7 @@ public final class ReportSource implements NearFollower.Listener {
     private final NearFollower member;
     private final GroupLink group;
     private final List<Reading> readings = new ArrayList<>();
+    private @Nullable EarlyReading early;
     private long lastSubscription;
 
     public ReportSource(Platform platform, List<Member> members, Key key, String stream) {
@@ -35,6 +38,12 @@ public final class ReportSource implements NearFollower.Listener {
     /** One that traders' answers wait for, and which therefore reads from two followers. */
     public Reading newLiveReading(Reading.Sink sink) {
         return add(new Reading(this, sink, true));
+    }
+
+    /** There is at most one. {@code sink} gets each body of {@link io.kestrel.protocol.EarlyAnswers}. */
+    public EarlyReading newEarlyReading(Consumer<DirectBuffer> sink) {
+        early = new EarlyReading(group, sink);
+        return early;
     }
 
     private Reading add(Reading reading) {
@@ -69,6 +78,9 @@ public final class ReportSource implements NearFollower.Listener {
 
     public void poll(long nowNs) {
         group.poll(nowNs);
+        if (early != null) {
+            early.poll();
+        }
         boolean watched = false;
         for (int i = 0; i < readings.size(); i++) {
             Reading reading = readings.get(i);
@@ -115,6 +127,8 @@ public final class ReportSource implements NearFollower.Listener {
             if (reading != null) {
                 reading.onAccountsChanged(changed.subscription());
             }
+        } else if (message instanceof NodeMessage.Reply reply && early != null) {
+            early.sink.accept(reply.body());
         } else if (message instanceof NodeMessage.Unavailable absent) {
             onUnavailable(absent);
         } else if (message instanceof NodeMessage.Rejected rejected) {
