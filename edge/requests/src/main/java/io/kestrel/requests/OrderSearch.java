@@ -25,6 +25,8 @@ public record OrderSearch(RequestRecord record, RequestName name, List<OmsReply.
     /** One call reads the results of so many parts. */
     static final int MOST_SCANS = 128;
 
+    private static final CancelReason[] REASONS = CancelReason.values();
+
     public sealed interface Finding {}
 
     /** No order was entered or refused under the ID. */
@@ -111,7 +113,7 @@ public record OrderSearch(RequestRecord record, RequestName name, List<OmsReply.
                 Results.FILLED.of(last),
                 Results.IMPROVEMENT.of(last),
                 Results.kindOf(last) == OrderEvent.Kind.FILL ? 0 : Results.QUANTITY.of(last),
-                CancelReason.values()[(int) Math.max(0, Results.REASON.of(last) - 1)],
+                REASONS[(int) Math.max(0, Results.REASON.of(last) - 1)],
                 RequestTable.TYPE.isIn(request) && RequestTable.PRICE.of(request) == RequestTable.QUANTITY.of(request),
                 Results.TIME.of(last));
         return new Closed(

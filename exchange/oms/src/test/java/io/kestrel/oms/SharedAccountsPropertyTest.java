@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Test;
  */
 class SharedAccountsPropertyTest {
     private static final int SEEDS = 40;
+    private static final List<Action> ACTIONS = List.of(Action.values());
     private static final int STEPS = 700;
     private static final long FUNDS = 10_000_000;
     private static final long[] CLOCKS_AHEAD_MS = {0, 0, 4_000, -9_000, 7_000};
@@ -195,7 +196,7 @@ class SharedAccountsPropertyTest {
             Request terms = order(account);
             boolean mayTarget = written.stream().anyMatch(one -> one.key().account() == account);
             if (mayTarget && random.nextInt(5) < 2) {
-                terms.action = Action.values()[random.nextInt(Action.values().length)];
+                terms.action = ACTIONS.get(random.nextInt(ACTIONS.size()));
                 terms.instrument = terms.action == Action.CANCEL_ALL && random.nextBoolean() ? 0 : terms.instrument;
             }
             RequestId id = RequestId.at(dateMs + CLOCKS_AHEAD_MS[random.nextInt(CLOCKS_AHEAD_MS.length)], random);

@@ -1,5 +1,6 @@
 package io.kestrel.lab.access;
 
+import io.kestrel.operations.growth.NewServices;
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
@@ -15,39 +16,54 @@ import java.util.function.IntConsumer;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
-/** Sends orders on a fixed schedule through one gateway, and times each from when it was due until it is accepted. */
+/** Sends orders on a fixed schedule through one gateway or API, and times each from when it was due until it is accepted. */
 public final class AccessBenchmark {
     private static final long DRAIN_SECONDS = 120;
+
+    /** Well within what an API allows one key. */
+    private static final int HTTP_ORDERS_AN_ACCOUNT = 20;
 
     /** A way in. */
     public enum Interface {
         BINARY,
         WEBSOCKET,
-        FIX
+        FIX,
+        HTTP
     }
 
     private final Cluster cluster;
-    private final int connections;
+    private final int leastConnections;
+    private int apiPort;
     private int usedAccounts;
     private volatile long startNs;
 
-    /** Each run takes {@code connections} accounts that have never traded. */
+    /** Each run takes an account that has never traded for each connection. */
     public AccessBenchmark(Cluster cluster, int connections) {
         this.cluster = cluster;
-        this.connections = connections;
+        leastConnections = connections;
+    }
+
+    /** Over HTTP a higher rate takes more. */
+    public static int connectionsFor(Interface way, int rate, int least) {
+        return way == Interface.HTTP ? Math.max(least, rate / HTTP_ORDERS_AN_ACCOUNT) : least;
     }
 
     /** Returns the waits in microseconds, without those of the warm-up. Fails unless every order is accepted. */
     public Histogram run(Interface way, int rate, int warmUpSeconds, int seconds)
             throws IOException, InterruptedException {
+        int connections = connectionsFor(way, rate, leastConnections);
         int orders = Math.multiplyExact(rate, warmUpSeconds + seconds);
         Histogram waits = new ConcurrentHistogram(TimeUnit.HOURS.toMicros(1), 3);
         CountDownLatch unanswered = new CountDownLatch(orders);
         List<AccessWire> wires = new ArrayList<>();
         try {
+            int firstAccount = usedAccounts + 1;
+            for (int i = 0; i < connections; i++) {
+                open(++usedAccounts, way);
+            }
             for (int i = 0; i < connections; i++) {
                 int wire = i;
-                wires.add(connect(way, order -> {
+                wires.add(connect(way, firstAccount + i, order -> {
                     long index = (order - 1L) * connections + wire;
                     if (index >= (long) rate * warmUpSeconds) {
                         waits.recordValue((System.nanoTime() - dueNs(index, rate)) / 1_000);
@@ -77,11 +93,27 @@ public final class AccessBenchmark {
         return startNs + index * 1_000_000_000 / rate;
     }
 
-    private AccessWire connect(Interface way, IntConsumer accepted) throws IOException {
-        int account = ++usedAccounts;
+    private void open(int account, Interface way) {
         cluster.venue()
                 .transfer(new OmsChange.Transfer(
                         "access-" + account, List.of(new OmsChange.Movement(account, 0, 1L << 40))));
+        if (way == Interface.HTTP) {
+            cluster.venue().holderOf(account).change(new OmsChange.SetShared(account, true, false));
+        }
+    }
+
+    private int apiPort() throws IOException {
+        if (apiPort == 0) {
+            NodeConfig api = NewServices.add(cluster, NodeConfig.API, null, 0);
+            try (Cluster grown = cluster.reopen()) {
+                NewServices.startHere(grown, api);
+            }
+            apiPort = api.api().orElseThrow().port();
+        }
+        return apiPort;
+    }
+
+    private AccessWire connect(Interface way, int account, IntConsumer accepted) throws IOException {
         NodeConfig gateway = cluster.config()
                 .node(cluster.config().members(NodeConfig.GATEWAY).get(0).name());
         Key key = cluster.tradeKey(account);
@@ -89,6 +121,7 @@ public final class AccessBenchmark {
             case BINARY -> new BinaryWire(gateway.address(), key, accepted);
             case WEBSOCKET -> new WebSocketWire(gateway, key).listen(accepted);
             case FIX -> new FixWire(gateway, key).listen(accepted);
+            case HTTP -> new HttpWire(apiPort(), account, key).listen(accepted);
         };
     }
 }

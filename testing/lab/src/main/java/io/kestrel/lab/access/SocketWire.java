@@ -1,5 +1,7 @@
 package io.kestrel.lab.access;
 
+import org.jspecify.annotations.Nullable;
+import java.net.InetAddress;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -16,7 +18,11 @@ abstract class SocketWire implements AccessWire {
     private final Socket socket;
 
     SocketWire(String host, int port) throws IOException {
-        socket = new Socket(host, port);
+        this(host, port, null);
+    }
+
+    SocketWire(String host, int port, @Nullable InetAddress from) throws IOException {
+        socket = new Socket(host, port, from, 0);
         socket.setTcpNoDelay(true);
         socket.setSoTimeout(LOGON_MS);
         in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 16));

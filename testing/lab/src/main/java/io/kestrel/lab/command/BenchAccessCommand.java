@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "bench-access", description = "Time the binary, WebSocket and FIX interfaces on a fresh local cluster.")
+@Command(name = "bench-access", description = "Time the binary, WebSocket, FIX and HTTP interfaces on a fresh local cluster.")
 final class BenchAccessCommand implements Callable<Integer> {
     @Option(
             names = "--rates",
@@ -36,7 +36,7 @@ final class BenchAccessCommand implements Callable<Integer> {
     @Option(names = "--warm-up", paramLabel = "N", description = "Seconds before those. Default: ${DEFAULT-VALUE}.")
     private int warmUp = 5;
 
-    @Option(names = "--connections", paramLabel = "N", description = "All to one gateway. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--connections", paramLabel = "N", description = "All to one gateway. HTTP has at least one for each 20 orders a second. Default: ${DEFAULT-VALUE}.")
     private int connections = 8;
 
     @Mixin
@@ -48,7 +48,10 @@ final class BenchAccessCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--rates, --seconds and --connections must be at least 1, and --warm-up at least 0");
         }
-        try (ScratchCluster scratch = cluster.create(connections * rates.size() * interfaces.size())) {
+        int accounts = rates.stream()
+                .flatMap(rate -> interfaces.stream().map(way -> AccessBenchmark.connectionsFor(way, rate, connections)))
+                .reduce(0, Integer::sum);
+        try (ScratchCluster scratch = cluster.create(accounts)) {
             scratch.cluster().up();
             AccessBenchmark benchmark = new AccessBenchmark(scratch.cluster(), connections);
             System.out.println("interface  orders/s   p50 ms   p99 ms  worst ms   (from due to accepted)");
