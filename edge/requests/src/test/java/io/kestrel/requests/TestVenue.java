@@ -221,9 +221,13 @@ final class TestVenue {
     }
 
     void command(int group, OmsCall call) {
-        assertThat(OmsReply.CODEC.decode(oms.get(group - 1).onCommand(OmsCall.CODEC.encode(call), timeMs)))
-                .isInstanceOf(OmsReply.Done.class);
+        assertThat(ask(group, call)).isInstanceOf(OmsReply.Done.class);
+    }
+
+    OmsReply ask(int group, OmsCall call) {
+        OmsReply reply = OmsReply.CODEC.decode(oms.get(group - 1).onCommand(OmsCall.CODEC.encode(call), timeMs));
         finish(oms.get(group - 1));
+        return reply;
     }
 
     Upstream upstream(int group) {
@@ -307,7 +311,7 @@ final class TestVenue {
         return values[random.nextInt(values.length)];
     }
 
-    private Request randomRequest() {
+    Request randomRequest() {
         Request request = new Request();
         request.account = 1 + random.nextInt(ACCOUNTS);
         request.instrument = random.nextInt(40) == 0 ? 0 : 1 + random.nextInt(2);
@@ -370,7 +374,7 @@ final class TestVenue {
         return levels;
     }
 
-    private OmsReply query(int group, OmsCall.Query query) {
+    OmsReply query(int group, OmsCall.Query query) {
         return OmsReply.CODEC.decode(oms.get(group - 1).onQuery(OmsCall.CODEC.encode(query)));
     }
 

@@ -40,7 +40,8 @@ final class CallRules {
         if (call instanceof OmsCall.SubmitShared submit
                 && (submit.requests().size() > OmsCall.SubmitShared.MAX_REQUESTS
                         || !submit.requests().stream().allMatch(SharedRequest::isWellFormed))) {
-            return "a call has at most " + OmsCall.SubmitShared.MAX_REQUESTS + " requests, each with a valid ID";
+            return "a call has at most " + OmsCall.SubmitShared.MAX_REQUESTS
+                    + " requests, and each must be well formed";
         }
         if (call instanceof OmsCall.SetPressure set
                 && (set.matchingGroup() < 0 || set.matchingGroup() > Instrument.MAX_MATCHING_GROUP)) {

@@ -20,6 +20,10 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.Writer;
+import io.kestrel.protocol.shared.RequestId;
+import io.kestrel.protocol.shared.SharedAnswer;
+import io.kestrel.protocol.shared.SharedRequest;
+import io.kestrel.protocol.shared.TradeKey;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -90,6 +94,51 @@ class FuzzTest {
         }
 
         assertThat(applied).isGreaterThan(1_000);
+        assertFundsAddUp(oms);
+    }
+
+    @Property(tries = 10, seed = "4", shrinking = ShrinkingMode.OFF)
+    void everyNumberThatASharedRequestIsGivenIsUsedOnce(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Exchange exchange = fundedExchange(OmsMachine.RULES_VERSION);
+        TestOms oms = exchange.groupOf(1);
+        oms.apply(new OmsChange.SetShared(1, true, false));
+        oms.apply(new OmsChange.SetBand(1, 1_000, 2));
+        RequestId target = RequestId.at(oms.timeMs, random);
+        long lastNumber = 0;
+        for (int round = 0; round < 2_000; round++) {
+            Request terms = Requests.buy(0, 0, edge(random), edge(random));
+            terms.action = random.nextBoolean() ? Action.NEW : ACTIONS.get(random.nextInt(ACTIONS.size()));
+            terms.buy = random.nextBoolean();
+            terms.instrument = random.nextInt(4) > 0 ? 1 : (int) edge(random);
+            terms.options = random.nextInt(4) > 0 ? random.nextInt(2) * Request.MARKET : (int) edge(random);
+            terms.stopPrice = random.nextInt(4) > 0 ? 0 : edge(random);
+            terms.expiryMs = random.nextInt(4) > 0 ? 0 : edge(random);
+            var request = new SharedRequest(
+                    new TradeKey(random.nextInt(4) > 0 ? 1 : (int) edge(random), (int) edge(random), edge(random)),
+                    RequestId.at(oms.timeMs, random),
+                    edge(random),
+                    (int) edge(random),
+                    terms.hasTarget() ? target : RequestId.NONE,
+                    SharedRequest.Terms.of(terms, random.nextBoolean()));
+            DirectBuffer whole = OmsCall.CODEC.encode(new OmsCall.SubmitShared(List.of(request)));
+            DirectBuffer body = random.nextInt(4) > 0 ? whole : damage(whole, random);
+            if (passes(oms, TestOms.NODE, false, body)
+                    && OmsReply.CODEC.decode(oms.machine.onCommand(body, oms.timeMs))
+                            instanceof OmsReply.SharedAnswers reply) {
+                for (SharedAnswer answer : reply.answers()) {
+                    assertThat(answer.request() == 0 || answer.repeated() || answer.request() == ++lastNumber)
+                            .isTrue();
+                }
+            }
+            oms.query(new OmsCall.GetSharedOrder(request.name()), OmsReply.SharedOrder.class);
+            target = random.nextBoolean() ? request.id() : target;
+            exchange.drain();
+        }
+        assertThat(oms.reports())
+                .filteredOn(report -> report.kind == Report.Kind.ACCEPTED || report.kind == Report.Kind.REFUSED)
+                .hasSize((int) lastNumber)
+                .hasSizeGreaterThan(300);
         assertFundsAddUp(oms);
     }
 

@@ -36,7 +36,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The API's sockets, on one thread. A connection's next request is read only once its last response has been written. */
+/** The API's sockets, on a few threads. A connection's next request is read only once its last response has been written. */
 @SuppressWarnings("FutureReturnValueIgnored") // Whatever fails closes the channel.
 final class ApiPort implements AutoCloseable {
     static final int MOST_CONNECTIONS_AN_ADDRESS = 256;
@@ -44,13 +44,16 @@ final class ApiPort implements AutoCloseable {
 
     private static final int MOST_CONNECTIONS = 4096;
 
+    /** An order takes one of them about 40 microseconds. */
+    private static final int THREADS = Math.min(4, (Runtime.getRuntime().availableProcessors() + 1) / 2);
+
     /** For a whole request to arrive, and for a response to be taken. */
     private static final long PATIENCE_SECONDS = 30;
 
     private final Desk desk;
     private final @Nullable SslContext tls;
-    private final EventLoopGroup sockets =
-            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("api-port", true), EpollIoHandler.newFactory());
+    private final EventLoopGroup sockets = new MultiThreadIoEventLoopGroup(
+            THREADS, new DefaultThreadFactory("api-port", true), EpollIoHandler.newFactory());
     private final Channel listener;
     private final Map<String, Integer> byAddress = new HashMap<>();
     private int connections;
@@ -93,21 +96,30 @@ final class ApiPort implements AutoCloseable {
         // One IPv6 host has a whole network's addresses.
         byte[] host = ((InetSocketAddress) channel.remoteAddress()).getAddress().getAddress();
         String address = HexFormat.of().formatHex(Arrays.copyOf(host, Math.min(host.length, Long.BYTES)));
-        if (connections == MOST_CONNECTIONS || byAddress.getOrDefault(address, 0) == MOST_CONNECTIONS_AN_ADDRESS) {
+        if (!takePlace(address)) {
             channel.close();
             return;
         }
-        connections++;
-        byAddress.merge(address, 1, Integer::sum);
-        channel.closeFuture().addListener(closed -> {
-            connections--;
-            byAddress.computeIfPresent(address, (same, count) -> count == 1 ? null : count - 1);
-        });
+        channel.closeFuture().addListener(closed -> freePlace(address));
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
         channel.pipeline()
                 .addLast(new HttpServerCodec(), new Bodies(), new FlowControlHandler(), new Exchanges(address));
+    }
+
+    private synchronized boolean takePlace(String address) {
+        if (connections == MOST_CONNECTIONS || byAddress.getOrDefault(address, 0) == MOST_CONNECTIONS_AN_ADDRESS) {
+            return false;
+        }
+        connections++;
+        byAddress.merge(address, 1, Integer::sum);
+        return true;
+    }
+
+    private synchronized void freePlace(String address) {
+        connections--;
+        byAddress.computeIfPresent(address, (same, count) -> count == 1 ? null : count - 1);
     }
 
     /** The usual one answers by itself and reads on, so a caller that reads nothing could pile up its answers. */

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +26,10 @@ record ApiRoute(String method, String path, Access access, Set<String> fields, A
 
     sealed interface Answerer {}
 
-    /** The sockets' thread, and by their lanes' names, the workers for what may block. */
-    record Threads(ScheduledExecutorService port, Function<String, Executor> workers) {}
+    /** The connection's thread, and by their lanes' names, the workers for what may block. */
+    record Threads(Executor port, Function<String, Executor> workers) {}
 
-    /** It is called on the sockets' thread, and must not block. The key is genuine, but may have been revoked. */
+    /** It is called on the connection's thread, and must not block. The key is genuine, but may have been revoked. */
     @FunctionalInterface
     non-sealed interface OrderHandler extends Answerer {
         CompletableFuture<JsonNode> answer(Key caller, String body, Threads threads);

@@ -3,7 +3,7 @@ package io.kestrel.api;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Each caller's share: a rate, twice that in a burst, and a few calls at once. For one thread. */
+/** Each caller's share: a rate, twice that in a burst, and a few calls at once. For any thread. */
 final class CallerLimits {
     static final int CALLS_AT_ONCE = 4;
 
@@ -21,10 +21,6 @@ final class CallerLimits {
         private long paidUpNs;
 
         private int open;
-
-        void onDone() {
-            open--;
-        }
     }
 
     CallerLimits(int callsASecond) {
@@ -32,7 +28,7 @@ final class CallerLimits {
     }
 
     /** Counts a call of a key's identity or of an address, or refuses it. */
-    Share admit(Object caller, long nowNs) {
+    synchronized Share admit(Object caller, long nowNs) {
         Share share = shares.get(caller);
         if (share == null) {
             share = new Share();
@@ -52,5 +48,9 @@ final class CallerLimits {
         share.paidUpNs = nowNs + aheadNs;
         share.open++;
         return share;
+    }
+
+    synchronized void onDone(Share share) {
+        share.open--;
     }
 }

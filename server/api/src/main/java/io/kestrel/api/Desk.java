@@ -30,7 +30,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -38,7 +37,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a request's route, checks its key and its caller's share, and has a worker answer it. Call it on the sockets' one thread. */
+/** Finds a request's route, checks its key and its caller's share, and has a worker answer it. Call it on the connection's thread. */
 final class Desk implements AutoCloseable {
     private static final int WORKERS = 12;
     private static final int MOST_WAITING = 256;
@@ -67,7 +66,7 @@ final class Desk implements AutoCloseable {
             List<ApiRoute> there,
             Optional<ApiRoute> route,
             String address,
-            ScheduledExecutorService thread,
+            Executor thread,
             Consumer<FullHttpResponse> done) {}
 
     Desk(List<ApiRoute> routes, KeyCheck keys, int callsASecond, Consumer<String> log) {
@@ -79,11 +78,7 @@ final class Desk implements AutoCloseable {
     }
 
     /** Gives the response to {@code sender}, on {@code thread}, which is the one that calls this. */
-    void take(
-            FullHttpRequest request,
-            String address,
-            ScheduledExecutorService thread,
-            Consumer<FullHttpResponse> sender) {
+    void take(FullHttpRequest request, String address, Executor thread, Consumer<FullHttpResponse> sender) {
         QueryStringDecoder uri = RequestHead.target(request);
         List<ApiRoute> there = routesAt(uri.rawPath());
         Optional<ApiRoute> route = routeFor(CrossOrigin.methodOf(request), there);
@@ -140,13 +135,13 @@ final class Desk implements AutoCloseable {
             var unused = start(route, key, call)
                     .whenCompleteAsync(
                             (response, never) -> {
-                                taken.onDone();
+                                limits.onDone(taken);
                                 call.done.accept(response);
                             },
                             call.thread);
         } catch (RuntimeException e) {
             if (share != null) {
-                share.onDone();
+                limits.onDone(share);
             }
             call.done.accept(failure(e));
         }

@@ -6,10 +6,11 @@ import io.kestrel.platform.real.KeyCheck;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spares an order the trip to a replica that proves its key. Order management judges each order's key itself, so a revocation or a
- * retirement still holds at once. For one thread.
+ * retirement still holds at once. For any thread.
  */
 final class GenuineKeys {
     private static final int MOST_KEYS = 100_000;
@@ -25,12 +26,16 @@ final class GenuineKeys {
     }
 
     CompletableFuture<Key> check(String text) {
-        Proved known = proved.get(text);
+        Proved known = find(text);
         return known != null && System.nanoTime() - known.provedNs < LIFE_NS ? known.key : check.check(text);
     }
 
+    private synchronized @Nullable Proved find(String text) {
+        return proved.get(text);
+    }
+
     /** Takes what {@link #check} gave, once that is done. */
-    void keep(String text, CompletableFuture<Key> checked) {
+    synchronized void keep(String text, CompletableFuture<Key> checked) {
         Proved known = proved.get(text);
         if ((known == null || !known.key.equals(checked))
                 && !checked.isCompletedExceptionally()

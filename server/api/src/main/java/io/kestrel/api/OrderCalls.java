@@ -17,17 +17,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.agrona.collections.Int2IntHashMap;
-import org.agrona.collections.Int2ObjectHashMap;
 
-/** A shared account's requests. They stay on the sockets' thread, and leave it only for what the node has yet to learn. */
+/** A shared account's requests. One takes a worker only for what the node has yet to learn. */
 final class OrderCalls {
     private final Supplier<Backend> backend;
-
-    // What is known under one version of the cluster's file.
-    private final Int2IntHashMap groupsOfAccounts = new Int2IntHashMap(0);
-    private final Int2ObjectHashMap<PortSubmitter> submitters = new Int2ObjectHashMap<>();
-    private Object knownUnder = this;
 
     OrderCalls(Supplier<Backend> backend) {
         this.backend = backend;
@@ -70,8 +63,13 @@ final class OrderCalls {
                 path,
                 (caller, body, threads) -> {
                     try {
-                        return take(
-                                action, keyOf(caller), JsonFields.parse(body).requireSound(), threads);
+                        return new Call(
+                                        backend.get(),
+                                        action,
+                                        keyOf(caller),
+                                        JsonFields.parse(body).requireSound(),
+                                        threads)
+                                .start();
                     } catch (MalformedException e) {
                         throw new Refusal(400, String.valueOf(e.getMessage()));
                     }
@@ -87,90 +85,52 @@ final class OrderCalls {
                 caller.origin().secretNumberFor(Scope.TRADE));
     }
 
-    private CompletableFuture<JsonNode> take(Action action, TradeKey key, JsonFields fields, ApiRoute.Threads threads) {
-        Backend now = backend.get();
-        if (!now.equals(knownUnder)) {
-            knownUnder = now;
-            groupsOfAccounts.clear();
-            submitters.clear();
-        }
-        RequestId given = fields.has(SharedJson.ID) ? SharedJson.id(fields, SharedJson.ID) : RequestId.NONE;
-        var call = new Call(now, action, key, given, fields, threads);
-        int group = groupsOfAccounts.get(key.account());
-        if (group != 0 && now.symbols.isSureOf(fields.peekSymbol()) && call.needsNoDateOf(group)) {
-            now.symbols.refreshOn(threads.workers().apply("the instruments"));
-            return call.submit(group);
-        }
-        // A mistake is named even while the venue is away.
-        var unused = SharedJson.request(action, fields.copy(), key, given, now.symbols::of);
-        long arrivedNs = System.nanoTime();
-        return CompletableFuture.supplyAsync(
-                        () -> call.learn(group, arrivedNs),
-                        threads.workers().apply("oms-" + now.knownGroupOf(key.account())))
-                .orTimeout(Backend.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .thenComposeAsync(call::submit, threads.port());
-    }
-
-    private final class Call {
-        private final Backend now;
-        private final Action action;
-        private final TradeKey key;
-        private final RequestId given;
-        private final JsonFields fields;
-        private final ApiRoute.Threads threads;
-
-        Call(Backend now, Action action, TradeKey key, RequestId given, JsonFields fields, ApiRoute.Threads threads) {
-            this.now = now;
-            this.action = action;
-            this.key = key;
-            this.given = given;
-            this.fields = fields;
-            this.threads = threads;
-        }
-
-        boolean needsNoDateOf(int group) {
-            return given.isValid() || now.orderLink(group).knowsDate();
-        }
-
-        /** On a worker. Returns the account's group. */
-        int learn(int knownGroup, long arrivedNs) {
-            int group = knownGroup != 0 ? knownGroup : now.groupOf(key.account());
-            now.orderLink(group).requireRules();
-            if (!now.symbols.isSureOf(fields.peekSymbol())) {
-                now.symbols.catchUpWith(arrivedNs);
+    /** One call, under the version of the cluster's file that it began with. */
+    private record Call(Backend backend, Action action, TradeKey key, JsonFields fields, ApiRoute.Threads threads) {
+        CompletableFuture<JsonNode> start() {
+            RequestId given = fields.has(SharedJson.ID) ? SharedJson.id(fields, SharedJson.ID) : RequestId.NONE;
+            int group = backend.knownGroupOf(key.account());
+            if (group != 0
+                    && backend.orderLink(group).isReady(!given.isValid())
+                    && backend.symbols.isSureOf(fields.peekSymbol())) {
+                backend.symbols.refreshOn(threads.workers().apply("the instruments"));
+                return submit(backend.orderLink(group), given);
             }
-            if (!given.isValid()) {
-                now.orderLink(group).learnDate();
-            }
-            return group;
+            // A mistake is named even while the venue is away.
+            var unused = SharedJson.request(action, fields.copy(), key, given, backend.symbols::of);
+            long arrivedNs = System.nanoTime();
+            return CompletableFuture.supplyAsync(
+                            () -> learn(given, arrivedNs), threads.workers().apply("oms-" + group))
+                    .orTimeout(Backend.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .thenCompose(link -> submit(link, given));
         }
 
-        CompletableFuture<JsonNode> submit(int group) {
-            if (!now.equals(knownUnder)) {
-                throw new Refusal(503, "the cluster's file has just changed");
+        /** On a worker. */
+        private OrderLink learn(RequestId given, long arrivedNs) {
+            OrderLink link = backend.orderLink(backend.groupOf(key.account()));
+            link.requireRules();
+            if (!backend.symbols.isSureOf(fields.peekSymbol())) {
+                backend.symbols.catchUpWith(arrivedNs);
             }
-            groupsOfAccounts.put(key.account(), group);
-            OrderLink link = now.orderLink(group);
+            return given.isValid() ? link : link.learnDate();
+        }
+
+        private CompletableFuture<JsonNode> submit(OrderLink link, RequestId given) {
             RequestId id = given.isValid() ? given : link.newId();
-            SharedRequest request = SharedJson.request(action, fields, key, id, now.symbols::of);
-            var answered = new CompletableFuture<JsonNode>();
-            submitters
-                    .computeIfAbsent(group, unused -> new PortSubmitter(link, threads.port()))
-                    .submit(request, answer -> complete(answered, request, answer));
-            return answered;
+            SharedRequest request = SharedJson.request(action, fields, key, id, backend.symbols::of);
+            var answered = new CompletableFuture<SharedAnswer>();
+            link.submitter.submit(request, answered::complete);
+            return answered.thenApplyAsync(answer -> bodyOf(request, answer), threads.port());
         }
     }
 
-    private static void complete(CompletableFuture<JsonNode> call, SharedRequest request, SharedAnswer answer) {
-        if (answer.isAccepted()) {
-            call.complete(JsonNodeFactory.instance
-                    .objectNode()
-                    .put(SharedJson.ID, request.id().toString())
-                    .put(
-                            request.terms().action() == Action.NEW ? "order" : "request",
-                            Long.toString(answer.request())));
-        } else {
-            call.completeExceptionally(OrderRefusals.of(request, answer));
+    private static JsonNode bodyOf(SharedRequest request, SharedAnswer answer) {
+        if (!answer.isAccepted()) {
+            throw OrderRefusals.of(request, answer);
         }
+        return JsonNodeFactory.instance
+                .objectNode()
+                .put(SharedJson.ID, request.id().toString())
+                .put(request.terms().action() == Action.NEW ? "order" : "request", Long.toString(answer.request()));
     }
 }

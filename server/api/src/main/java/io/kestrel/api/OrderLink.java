@@ -22,6 +22,8 @@ final class OrderLink {
     /** The date was at least this when the answer came. */
     private record Reading(long dateMs, long floorMs, long heardNs) {}
 
+    final LockedSubmitter submitter = new LockedSubmitter(this::call);
+
     private final GroupClient group;
     private final OmsClient queries;
     private final Recent<OmsReply> question = new Recent<>(Duration.ofMillis(100), this::ask);
@@ -34,7 +36,7 @@ final class OrderLink {
     }
 
     /** It never fails: a call that has no answer in time gets {@link OmsReply.Failed}. */
-    CompletableFuture<OmsReply> call(OmsCall call) {
+    private CompletableFuture<OmsReply> call(OmsCall call) {
         DirectBuffer body = OmsCall.CODEC.encode(call);
         return CompletableFuture.completedFuture(body)
                 .thenCompose(same -> group.callAsync(call instanceof OmsCall.Query, body, Backend.TIMEOUT))
@@ -50,11 +52,16 @@ final class OrderLink {
         }
     }
 
-    boolean knowsDate() {
+    /** Whether a request can be sent without waiting for {@link #requireRules}, nor for {@link #learnDate} if it needs an ID. */
+    boolean isReady(boolean needsId) {
+        return hasRules && (!needsId || knowsDate());
+    }
+
+    private boolean knowsDate() {
         return System.nanoTime() - reading.heardNs < READING_LIFE_NS;
     }
 
-    /** Blocks unless it {@link #knowsDate}. */
+    /** Blocks unless it has a recent reading. */
     OrderLink learnDate() {
         if (!knowsDate() && question.get() instanceof OmsReply.Failed failed) {
             throw new KestrelException(failed.cause());

@@ -207,12 +207,12 @@ class ApiPortTest {
     void aCallerGetsTwoSecondsCallsAtOnceAndThenItsRate() {
         var limits = new CallerLimits(10);
         for (int i = 0; i < 20; i++) {
-            limits.admit("a", 0).onDone();
+            limits.onDone(limits.admit("a", 0));
         }
 
         assertThatThrownBy(() -> limits.admit("a", 99_000_000)).hasMessageContaining("10 calls a second");
-        limits.admit("b", 99_000_000).onDone();
-        limits.admit("a", 100_000_000).onDone();
+        limits.onDone(limits.admit("b", 99_000_000));
+        limits.onDone(limits.admit("a", 100_000_000));
         assertThatThrownBy(() -> limits.admit("a", 100_000_000)).hasMessageContaining("10 calls a second");
     }
 

@@ -72,9 +72,10 @@ public record SharedRequest(TradeKey key, RequestId id, long content, int validM
         return new RequestName(key.account(), id);
     }
 
-    /** Whether its IDs are what its action needs. */
+    /** Whether its IDs are what its action needs, and its numbers fit a {@link Request} and a login. */
     public boolean isWellFormed() {
-        return id.isValid()
+        return (terms.instrument | terms.options | key.serial()) >= 0
+                && id.isValid()
                 && (terms.toRequest().hasTarget()
                         ? target.isValid() && !target.equals(id)
                         : target.equals(RequestId.NONE));

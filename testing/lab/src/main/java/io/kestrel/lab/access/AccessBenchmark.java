@@ -1,9 +1,9 @@
 package io.kestrel.lab.access;
 
-import io.kestrel.operations.growth.NewServices;
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.growth.NewServices;
 import io.kestrel.platform.Key;
 import io.kestrel.protocol.OmsChange;
 import java.io.IOException;

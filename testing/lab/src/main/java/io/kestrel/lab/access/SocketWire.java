@@ -1,13 +1,13 @@
 package io.kestrel.lab.access;
 
-import org.jspecify.annotations.Nullable;
-import java.net.InetAddress;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A text protocol on a bare socket, so that the time is the gateway's and not a client library's. */
 abstract class SocketWire implements AccessWire {

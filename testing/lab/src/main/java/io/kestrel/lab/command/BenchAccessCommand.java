@@ -11,7 +11,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "bench-access", description = "Time the binary, WebSocket, FIX and HTTP interfaces on a fresh local cluster.")
+@Command(
+        name = "bench-access",
+        description = "Time the binary, WebSocket, FIX and HTTP interfaces on a fresh local cluster.")
 final class BenchAccessCommand implements Callable<Integer> {
     @Option(
             names = "--rates",
@@ -36,7 +38,11 @@ final class BenchAccessCommand implements Callable<Integer> {
     @Option(names = "--warm-up", paramLabel = "N", description = "Seconds before those. Default: ${DEFAULT-VALUE}.")
     private int warmUp = 5;
 
-    @Option(names = "--connections", paramLabel = "N", description = "All to one gateway. HTTP has at least one for each 20 orders a second. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description =
+                    "All to one gateway. HTTP has at least one for each 20 orders a second. Default: ${DEFAULT-VALUE}.")
     private int connections = 8;
 
     @Mixin
