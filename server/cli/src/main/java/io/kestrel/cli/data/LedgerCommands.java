@@ -22,6 +22,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.ArrayList;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,6 +34,9 @@ public final class LedgerCommands {
 
     @Command(name = "statement", description = "Print a day's statement of each account as CSV, from the ledger.")
     public static final class PrintStatement extends ClusterCommand {
+        /** Spelling lines out is most of a long statement's time, so several threads do so many at once. */
+        private static final int LINES_AT_ONCE = 1 << 13;
+
         private static final DateTimeFormatter TIME =
                 DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSXXX", Locale.ROOT);
 
@@ -45,6 +49,7 @@ public final class LedgerCommands {
         @Option(names = "--zone", paramLabel = "ZONE", description = "Whose midnight ends the day. Default: UTC.")
         private ZoneId zone = ZoneOffset.UTC;
 
+        private final List<DailyStatement.Line> unprinted = new ArrayList<>();
         private boolean headed;
 
         @Override
@@ -68,25 +73,33 @@ public final class LedgerCommands {
                                 cluster.config().groups("oms"),
                                 account == null ? DailyStatement.EVERY_ACCOUNT : account,
                                 new DayCloser(cluster, record));
-                head(out);
+                flush(out);
                 if (!shortfall.isEmpty() || !lag.isEmpty()) {
                     System.err.println("kestrel: the day is not over, and " + (shortfall.isEmpty() ? lag : shortfall));
                 }
             }
         }
 
-        /** Comes with the first line, so that a failure prints nothing that could pass for an empty statement. */
-        private void head(Output out) {
+        /** The head comes with the first lines, so that a failure prints nothing that could pass for an empty statement. */
+        private void flush(Output out) {
             if (!headed) {
                 headed = true;
                 out.text("account,asset,symbol,time,kind,reference,instrument,price,quantity,order,amount,balance,"
                         + "balance_units\n");
             }
+            unprinted.parallelStream().map(this::row).toList().forEach(out::text);
+            unprinted.clear();
         }
 
         private void print(DailyStatement.Line line, Output out) {
-            head(out);
-            out.row(
+            unprinted.add(line);
+            if (unprinted.size() == LINES_AT_ONCE) {
+                flush(out);
+            }
+        }
+
+        private String row(DailyStatement.Line line) {
+            return Csv.row(
                     line.account(),
                     line.asset().id(),
                     line.asset().symbol(),
@@ -99,7 +112,7 @@ public final class LedgerCommands {
                     line.order(),
                     line.units() == 0 ? "" : new Amount(line.asset(), BigInteger.valueOf(line.units())),
                     new Amount(line.asset(), line.balance()),
-                    line.balance());
+                    line.balance()) + "\n";
         }
 
         /** Not text, whose leading minus would be guarded as a formula's. */

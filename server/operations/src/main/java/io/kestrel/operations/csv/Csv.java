@@ -2,10 +2,9 @@ package io.kestrel.operations.csv;
 
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Locale;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * Writes fields as CSV, so that users' text is inert in a spreadsheet and can be recovered exactly: drop one leading
@@ -38,7 +37,11 @@ public final class Csv {
 
     /** Without a line end. */
     public static String row(Object... fields) {
-        return Arrays.stream(fields).map(Csv::field).collect(Collectors.joining(","));
+        var row = new StringJoiner(",");
+        for (Object field : fields) {
+            row.add(field(field));
+        }
+        return row.toString();
     }
 
     private static String field(Object field) {
@@ -50,7 +53,22 @@ public final class Csv {
         return field instanceof String text ? text(text, false) : field.toString();
     }
 
+    /** Nearly every field is, and the patterns would be a third of a long statement's time. */
+    private static boolean isPlain(String text) {
+        for (int at = 0; at < text.length(); at++) {
+            char next = text.charAt(at);
+            boolean word = next < 128 && Character.isLetterOrDigit(next);
+            if (!word && (at == 0 || "-.:_+".indexOf(next) < 0)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static String text(String text, boolean guarded) {
+        if (isPlain(text)) {
+            return guarded ? GUARD + text : text;
+        }
         String plain =
                 ESCAPED.matcher(text).replaceAll(found -> URLEncoder.encode(found.group(), StandardCharsets.UTF_8));
         String cell = guarded || SIGN_FIRST.matcher(text).lookingAt() ? GUARD + plain : plain;
