@@ -38,6 +38,11 @@ public final class Connections implements AutoCloseable {
         loop.execute(() -> loop.add(this::poll));
     }
 
+    /** Has their thread look at its timers less often, which saves an idle process some time. A retry may then be 25 ms late. */
+    public void doze() {
+        loop.execute(() -> loop.doze(true));
+    }
+
     /** The built-in bus, given the members of the bus group that carries each stream. */
     public Bus bus(Function<String, List<Member>> membersOfStream) {
         return new BuiltInBus(this, membersOfStream);

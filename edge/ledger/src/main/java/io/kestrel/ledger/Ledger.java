@@ -48,7 +48,7 @@ public final class Ledger {
     public static final ToLongFunction<String> NO_LIMIT = stream -> Long.MAX_VALUE;
 
     private static final long RELEASE_NS = 200_000_000;
-    private static final long MEND_NS = 50_000_000;
+    private static final long MEND_NS = 200_000_000;
 
     private final Platform platform;
     private final String name;
@@ -310,7 +310,9 @@ public final class Ledger {
         worker.call(
                 () -> {
                     if (all.stream().filter(posting -> posting.mender.step()).count() == 0) {
-                        LockSupport.parkNanos(MEND_NS);
+                        LockSupport.parkNanos(all.stream()
+                                .mapToLong(posting -> posting.mender.dueInNs())
+                                .reduce(MEND_NS, Math::min));
                     }
                     return database.hazard();
                 },

@@ -17,10 +17,12 @@ import java.util.stream.Collectors;
 /** Reads one stream's rows over and over, a piece at a time, and fetches damaged and missing ones from other ledgers. */
 public final class Mender {
     private static final long STEP_NS = 50_000_000;
-    private static final long LEAST_REST_NS = 5_000_000_000L;
+    private static final long REST_NS = 5_000_000_000L;
 
-    /** A rest lasts this many times as long as the pass before it, to spare a large database. */
-    private static final int REST_FACTOR = 9;
+    /** A routine pass takes its steps at a tenth of the pace once it has had so many, to spare a large database. */
+    private static final int QUICK_STEPS = 20;
+
+    private static final long SLOW_STEP_NS = 10 * STEP_NS;
 
     private final Tables tables;
     private final RecordSource peers;
@@ -28,7 +30,11 @@ public final class Mender {
     private final List<String> found = new ArrayList<>();
     private long id;
     private long endId;
-    private long startNs;
+    private int steps;
+
+    /** Whether the last pass found nothing amiss. The first is not routine. */
+    private boolean routine;
+
     private String incident = "";
     private long dueNs = System.nanoTime();
     private volatile boolean wanted;
@@ -69,6 +75,11 @@ public final class Mender {
         wanted = true;
     }
 
+    /** How long it is until a step is due, unless it is hurried. */
+    public long dueInNs() {
+        return dueNs - System.nanoTime();
+    }
+
     /** Does one piece, if one is due. Returns whether the next is due at once. */
     public boolean step() {
         if (!hurried && !wanted && System.nanoTime() - dueNs < 0) {
@@ -77,7 +88,7 @@ public final class Mender {
         boolean mended = false;
         try {
             if (id == 0) {
-                startNs = System.nanoTime();
+                steps = 0;
                 hurried = wanted;
                 wanted = false;
                 found.clear();
@@ -98,12 +109,15 @@ public final class Mender {
         }
         long nowNs = System.nanoTime();
         if (id < endId) {
-            dueNs = mended ? nowNs : nowNs + STEP_NS;
+            routine &= !mended && found.isEmpty();
+            dueNs = mended ? nowNs : nowNs + (++steps > QUICK_STEPS && routine ? SLOW_STEP_NS : STEP_NS);
             return mended || hurried || wanted;
         }
         unmended = found.stream().limit(3).collect(Collectors.joining(", ")) + (found.size() > 3 ? ", and more" : "");
         damaged = found.size() > lostRanges;
-        dueNs = nowNs + Math.max(LEAST_REST_NS, found.isEmpty() && !awaitsPeer ? REST_FACTOR * (nowNs - startNs) : 0);
+        routine = found.isEmpty() && !awaitsPeer;
+        // The quick steps are paid for afterwards.
+        dueNs = nowNs + Math.max(REST_NS, routine ? Math.min(steps, QUICK_STEPS) * (SLOW_STEP_NS - STEP_NS) : 0);
         // The next pass must not be answered from this connection's cache.
         tables.close();
         hurried = false;

@@ -29,6 +29,8 @@ final class LedgerProcess {
                 Connections connections =
                         new Connections(start.key(), cluster.secrets().nodeTls(start.node()));
                 Bus bus = cluster.busOver(connections)) {
+            connections.doze();
+            loop.execute(() -> loop.doze(true));
             if (!isLeaving) {
                 new RecordHandover(cluster).requireMayPost(start.node(), bus);
             }
