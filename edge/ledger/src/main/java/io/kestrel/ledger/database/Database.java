@@ -70,6 +70,9 @@ public abstract sealed class Database permits SqliteDatabase, PostgresDatabase {
         return true;
     }
 
+    /** A writer calls it between transactions. It may wait for readers, though not for long. */
+    void keepLogShort(Connection connection) throws SQLException {}
+
     /** What an operator must see to before it fills the disk, or empty. */
     public String hazard() {
         return "";

@@ -99,8 +99,10 @@ public final class PostedStream {
         return new Strays(connection, table, cursors, omsGroup, identity);
     }
 
-    long rowsThrough(long lastId) throws SQLException {
-        return number("SELECT COUNT(*) FROM " + table + " WHERE oms_group = ? AND id <= " + lastId);
+    long rowsBetween(long afterId, long lastId) throws SQLException {
+        String query = "SELECT COUNT(*) FROM " + table + " WHERE oms_group = ? AND id > ? AND id <= ?";
+        return Sql.list(connection, query, row -> row.getLong(1), omsGroup, afterId, lastId)
+                .get(0);
     }
 
     /** The highest number if there is none. */

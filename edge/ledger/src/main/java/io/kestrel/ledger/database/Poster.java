@@ -29,6 +29,9 @@ public final class Poster implements AutoCloseable {
     /** Each transaction costs a sync, on a disk that the replicas may share. */
     private static final long STEP_NS = 50_000_000;
 
+    /** A step that has nothing to post only reads the cursor. */
+    private static final long IDLE_STEP_NS = 200_000_000;
+
     private static final long RETRY_NS = 500_000_000;
     private static final long MAX_MESSAGES_A_STEP = 100_000;
     private static final Duration BUS_TIMEOUT = Duration.ofSeconds(2);
@@ -172,15 +175,16 @@ public final class Poster implements AutoCloseable {
     }
 
     private void gather(StreamReader from) {
-        long endNs = System.nanoTime() + STEP_NS;
+        long startNs = System.nanoTime();
         long messages = 0;
-        for (long leftNs = STEP_NS; leftNs > 0 && messages < MAX_MESSAGES_A_STEP; leftNs = endNs - System.nanoTime()) {
+        for (long leftNs = IDLE_STEP_NS; leftNs > 0 && messages < MAX_MESSAGES_A_STEP; ) {
             Block block = from.poll(Duration.ofNanos(leftNs));
             if (block != null) {
                 heardNs = System.nanoTime();
                 batch.add(block);
                 messages += block.count();
             }
+            leftNs = startNs + (batch.isEmpty() ? IDLE_STEP_NS : STEP_NS) - System.nanoTime();
         }
     }
 
@@ -233,6 +237,7 @@ public final class Poster implements AutoCloseable {
         if (tables.in(stream, posted -> posted.post(batch))) {
             cursor = batch.get(batch.size() - 1).last();
             recent.onPosted(batch);
+            tables.keepLogShort();
         } else {
             closeReader();
         }

@@ -32,11 +32,19 @@ public final class SqliteDatabase extends Database {
     /** More than the largest transaction writes to the write-ahead log. It is cut back to this. */
     private static final long USUAL_LOG_BYTES = 32 << 20;
 
+    private static final String BUSY_TIMEOUT = "PRAGMA busy_timeout = 10000";
+
+    /** Longer than any of the ledger's own readings, and well within the time for which its copy counts unseen. */
+    private static final String TIMEOUT_FOR_READERS = "PRAGMA busy_timeout = 500";
+
     private final Path file;
     private final boolean leftOver;
     private final List<Connection> connections = new ArrayList<>();
     private @Nullable Object inode;
     private long bytes;
+
+    /** The log's length when its readers were last waited for, or zero if it has been short since. */
+    private volatile long awaitedLogBytes;
 
     SqliteDatabase(Path file) {
         this(file, false);
@@ -88,7 +96,7 @@ public final class SqliteDatabase extends Database {
         try {
             configure(
                     connection,
-                    "PRAGMA busy_timeout = 10000",
+                    BUSY_TIMEOUT,
                     "PRAGMA journal_mode = WAL",
                     "PRAGMA synchronous = FULL",
                     "PRAGMA wal_autocheckpoint = " + CHECKPOINT_PAGES,
@@ -147,6 +155,21 @@ public final class SqliteDatabase extends Database {
             }
         } catch (IOException e) {
             throw new SQLException("cannot read " + file + ": " + e, e);
+        }
+    }
+
+    /**
+     * SQLite starts its log again only at a moment when nobody reads from it, and short readings that overlap never leave one. So this
+     * waits for them. Another program's may last for hours, so each wait that fails is followed by a quarter more log.
+     */
+    @Override
+    void keepLogShort(Connection connection) throws SQLException {
+        long logBytes = sideFile("-wal").toFile().length();
+        if (logBytes <= 2 * USUAL_LOG_BYTES) {
+            awaitedLogBytes = 0;
+        } else if (logBytes > awaitedLogBytes + awaitedLogBytes / 4) {
+            awaitedLogBytes = logBytes;
+            configure(connection, TIMEOUT_FOR_READERS, "PRAGMA wal_checkpoint(RESTART)", BUSY_TIMEOUT);
         }
     }
 

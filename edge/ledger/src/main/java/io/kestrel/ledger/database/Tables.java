@@ -54,6 +54,18 @@ public final class Tables implements AutoCloseable {
         }
     }
 
+    /** For another thread. */
+    Tables another() {
+        return new Tables(database, cluster);
+    }
+
+    /** See {@link Database#keepLogShort}. */
+    void keepLogShort() throws SQLException {
+        if (connection != null) {
+            database.keepLogShort(connection);
+        }
+    }
+
     public Database database() {
         return database;
     }

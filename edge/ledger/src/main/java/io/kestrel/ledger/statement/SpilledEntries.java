@@ -39,7 +39,8 @@ final class SpilledEntries implements AutoCloseable {
     @Nullable
     Run next() throws SQLException {
         if (sorted == null) {
-            sorted = connection.createStatement().executeQuery("SELECT * FROM runs ORDER BY holding, generation, rowid");
+            sorted =
+                    connection.createStatement().executeQuery("SELECT * FROM runs ORDER BY holding, generation, rowid");
         }
         return sorted.next()
                 ? new Run(new Key(sorted.getLong(1), sorted.getInt(2)), new UnsafeBuffer(sorted.getBytes(3)))

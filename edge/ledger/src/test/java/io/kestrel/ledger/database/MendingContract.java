@@ -93,6 +93,29 @@ abstract class MendingContract extends PostingContract {
     }
 
     @Test
+    void anAuditInManyRangesFindsWhatOneInASingleRangeDoes() throws SQLException {
+        catchUp(60_000, 30_000, peerWith(5_000));
+        assertThat(auditInRanges()).isEqualTo(audit()).returns(35_000L, Audit::rows);
+
+        execute(
+                "INSERT INTO trades (oms_group, id, matching_group, result_id, instrument, buyer, seller, price, quantity)"
+                        + " VALUES (1, 20000, 1, 1, 1, 1, 1, 1, 1)");
+        assertThat(auditInRanges().fault()).contains("it has 35001 rows");
+        execute("UPDATE trades SET quantity = quantity + 1 WHERE id IN (40000, 45000, 59000)");
+        assertThat(auditInRanges())
+                .isEqualTo(audit())
+                .extracting(Audit::fault)
+                .asString()
+                .contains("IDs 36,865 to 40,960");
+    }
+
+    private Audit auditInRanges() throws SQLException {
+        try (Tables tables = tables()) {
+            return new Auditor(tables, TRADES, Marks.SPAN).take();
+        }
+    }
+
+    @Test
     void aLedgerWaitsForNobodyToReachTheStartOfAGeneration() throws SQLException {
         Position start = Generations.founding(2);
         var bus = new GeneratedBus(start.id() + 5, 0).trimmedThrough(start);
@@ -197,7 +220,7 @@ abstract class MendingContract extends PostingContract {
                 assertThat(Audit.take(tables, TRADES)).isEqualTo(whole(22_000));
                 archiveThrough(tables, 21_000);
                 assertThat(file).hasBinaryContent(sound);
-                assertThat(tables.<Long>in(TRADES, posted -> posted.rowsThrough(20_480)))
+                assertThat(tables.<Long>in(TRADES, posted -> posted.rowsBetween(0, 20_480)))
                         .isZero();
             }
         }
@@ -209,13 +232,13 @@ abstract class MendingContract extends PostingContract {
         try (Tables tables = archiving(archive)) {
             archiveThrough(tables, 22_000);
             assertThat(Audit.take(tables, TRADES)).returns("", Audit::fault).returns(18_000L, Audit::rows);
-            assertThat(tables.<Long>in(TRADES, posted -> posted.rowsThrough(20_480)))
+            assertThat(tables.<Long>in(TRADES, posted -> posted.rowsBetween(0, 20_480)))
                     .isEqualTo(8_192 - 4_000);
 
             assertThat(mend(tables, peerWith(22_000))).isEmpty();
             archiveThrough(tables, 22_000);
             assertThat(Audit.take(tables, TRADES)).isEqualTo(whole(22_000));
-            assertThat(tables.<Long>in(TRADES, posted -> posted.rowsThrough(20_480)))
+            assertThat(tables.<Long>in(TRADES, posted -> posted.rowsBetween(0, 20_480)))
                     .isZero();
         }
     }

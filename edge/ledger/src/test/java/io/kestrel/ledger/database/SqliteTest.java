@@ -39,7 +39,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,37 @@ class SqliteTest extends MendingContract {
     @Override
     String url() {
         return "jdbc:sqlite:" + folder.resolve("ledger.db");
+    }
+
+    @Test
+    void readingsThatOverlapDoNotKeepTheLogLong() throws Exception {
+        postThrough(10);
+        Path log = folder.resolve("ledger.db-wal");
+        var stop = new AtomicBoolean();
+        try (Connection one = Database.at(url()).connect();
+                Connection other = Database.at(url()).connect();
+                Poster poster = poster(CLUSTER, Long.MAX_VALUE)) {
+            Sql.list(one, "SELECT id FROM cursors", row -> 1);
+            execute("CREATE TABLE ballast AS SELECT zeroblob(70000000)");
+            // At every moment one of the two has a transaction open, which is older than the last that was posted.
+            Future<?> reading = ForkJoinPool.commonPool().submit(() -> {
+                for (int turn = 0; !stop.get(); turn++) {
+                    LockSupport.parkNanos(100_000_000);
+                    Sql.list(turn % 2 == 0 ? other : one, "SELECT id FROM cursors", row -> 1);
+                    (turn % 2 == 0 ? one : other).commit();
+                }
+                return true;
+            });
+            try {
+                for (int steps = 0; steps < 200 && Files.size(log) > 64 << 20; steps++) {
+                    assertThat(poster.step().trouble()).isEmpty();
+                }
+                assertThat(Files.size(log)).isLessThan(64 << 20);
+            } finally {
+                stop.set(true);
+                reading.get();
+            }
+        }
     }
 
     @Test

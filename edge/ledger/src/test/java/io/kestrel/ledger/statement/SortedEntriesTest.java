@@ -42,7 +42,12 @@ class SortedEntriesTest {
 
     private static List<List<Object>> fieldsOf(List<Movement> entries) {
         return entries.stream()
-                .map(it -> List.<Object>of(it.timeMs(), it.holding(), it.accounts(), it.units(), it.reason().get()))
+                .map(it -> List.<Object>of(
+                        it.timeMs(),
+                        it.holding(),
+                        it.accounts(),
+                        it.units(),
+                        it.reason().get()))
                 .toList();
     }
 

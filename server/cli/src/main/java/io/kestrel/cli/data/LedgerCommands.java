@@ -21,8 +21,8 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -100,19 +100,20 @@ public final class LedgerCommands {
 
         private String row(DailyStatement.Line line) {
             return Csv.row(
-                    line.account(),
-                    line.asset().id(),
-                    line.asset().symbol(),
-                    TIME.format(line.time().atZone(zone)),
-                    line.kind(),
-                    new Csv.Reference(line.reference()),
-                    line.instrument(),
-                    line.price(),
-                    line.quantity(),
-                    line.order(),
-                    line.units() == 0 ? "" : new Amount(line.asset(), BigInteger.valueOf(line.units())),
-                    new Amount(line.asset(), line.balance()),
-                    line.balance()) + "\n";
+                            line.account(),
+                            line.asset().id(),
+                            line.asset().symbol(),
+                            TIME.format(line.time().atZone(zone)),
+                            line.kind(),
+                            new Csv.Reference(line.reference()),
+                            line.instrument(),
+                            line.price(),
+                            line.quantity(),
+                            line.order(),
+                            line.units() == 0 ? "" : new Amount(line.asset(), BigInteger.valueOf(line.units())),
+                            new Amount(line.asset(), line.balance()),
+                            line.balance())
+                    + "\n";
         }
 
         /** Not text, whose leading minus would be guarded as a formula's. */

@@ -1,0 +1,35 @@
+# `verify` and long statements, at size
+
+## The problem
+
+With 71 million trades, `verify` took 298 s with one thread full on each ledger, and a statement of 350,000 trades took 19 s. The aims were 40 s and 3 s.
+
+The figures here are from one SQLite ledger with 10 million trades of 60 accounts, on a machine with a load average over 40. So trust the processor times and the ratios.
+
+## `verify`
+
+Of a ledger's 2.9 us a row, half is SQLite's step, with the condition that each value is exact, and half is 16 calls through JDBC.
+
+| Option | Outcome |
+| --- | --- |
+| **Ranges of 131,072 IDs on up to 12 threads, each with its own connection** | 33.7 s became 15.7 on four crowded cores, for the same processor time. PostgreSQL gets 4 threads, as its connections are scarcer |
+| Fewer calls, by packing columns in SQL or with `json_array` | Not built. By the profile it saves a fifth to a half, and needs a second reader for SQLite alone |
+| Trusting what the mender has lately read | No. `verify` is there to read the rows now |
+
+The count of rows used to be one query over the whole table, and so one long transaction. Each range now counts its own.
+
+## A statement
+
+We expected the daybook's reads, an account's events being far apart. They were under a tenth. Of the command's own thread:
+
+| Share | What | Now |
+| --- | --- | --- |
+| 49% | Beyond 200,000 entries, each went through a temporary SQLite table of 11 columns, and back | A holding's entries are encoded end to end, at about 45 bytes each. So a million stay in memory, and beyond that a row holds a whole run |
+| 21% | Four patterns on each CSV field | A loop passes the fields that have nothing to escape |
+| 18% | Other spelling: times, amounts, references | 8,192 lines at a time, on all cores |
+
+| 336,000 trades, 673,000 lines, the same bytes | Before | The first two | All three |
+| --- | --- | --- | --- |
+| On four crowded cores, s | 14.8 | 7.0 | 5.1, 5.2 |
+| On 32 crowded cores, s | 9.9 | | 3.7 |
+| Processor time, s, of which compiling is 6 to 7 | 20.2 | 11.6 | 10.6 |
