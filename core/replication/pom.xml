@@ -6,5 +6,6 @@
   <description>The Raft core, its log, snapshots and recovery</description>
   <dependencies>
     <dependency><groupId>io.kestrel</groupId><artifactId>kestrel-protocol</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></dependency>
   </dependencies>
 </project>

@@ -12,15 +12,54 @@ public interface Image {
      */
     boolean writeTo(ByteBuffer chunk);
 
-    /** This one's bytes, and then another's. */
+    /** Whether so little has changed since the machine's last image or restore that this one is worth narrowing. */
+    default boolean hasFewChanges() {
+        return false;
+    }
+
+    /**
+     * Makes it an image of those changes alone, if it {@link #hasFewChanges}. Call it before the machine changes again. To
+     * restore it, put the runs of the earlier images before its own, from the last whole one on.
+     */
+    default void narrow() {}
+
+    /** How many of the bytes that the last call wrote, counted from their end, are runs. An image's runs are all in one row. */
+    default int runBytes() {
+        return 0;
+    }
+
+    /** This one's bytes, and then another's. At most one of them has runs. */
     default Image then(Image next) {
-        boolean[] inNext = {false};
-        return chunk -> {
-            if (inNext[0]) {
-                return next.writeTo(chunk);
+        Image first = this;
+        return new Image() {
+            private boolean inNext;
+            private int runBytes;
+
+            @Override
+            public boolean writeTo(ByteBuffer chunk) {
+                Image part = inNext ? next : first;
+                boolean more = part.writeTo(chunk);
+                runBytes = part.runBytes();
+                boolean last = inNext && !more;
+                inNext |= !more;
+                return !last;
             }
-            inNext[0] = !writeTo(chunk);
-            return true;
+
+            @Override
+            public boolean hasFewChanges() {
+                return first.hasFewChanges() || next.hasFewChanges();
+            }
+
+            @Override
+            public void narrow() {
+                first.narrow();
+                next.narrow();
+            }
+
+            @Override
+            public int runBytes() {
+                return runBytes;
+            }
         };
     }
 

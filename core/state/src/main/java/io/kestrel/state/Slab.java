@@ -26,7 +26,7 @@ public abstract class Slab extends Region {
 
     /** The address for writing these bytes, whose old values a snapshot may still need. */
     protected final long edit(long at, int bytes) {
-        if (uncopiedWords != 0) {
+        if (watchedWords != 0) {
             save(at, bytes);
         }
         return Checks.ON ? Checks.forEditing(at, bytes) : at;

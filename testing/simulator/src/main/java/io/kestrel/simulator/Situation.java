@@ -14,6 +14,7 @@ public enum Situation {
     DAMAGED_LOG("was synced, and is damaged"),
     DAMAGED_SNAPSHOT("the snapshot is damaged"),
     FOREIGN_DISK_REFUSED("the data folder belongs to"),
+    RESTART_FROM_CHANGES("with changes from"),
     SNAPSHOT_TRANSFER("installed a snapshot"),
     LEADER_WITHOUT_MAJORITY("it cannot hear a majority"),
     LEADER_NOT_HEARD("this node is not heard by"),

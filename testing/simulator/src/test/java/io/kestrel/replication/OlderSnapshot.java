@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.replication.snapshot.SnapshotFiles;
 import io.kestrel.platform.Disk;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.replication.snapshot.Snapshot;
@@ -11,7 +12,7 @@ public final class OlderSnapshot {
     private OlderSnapshot() {}
 
     public static void rewrite(Disk disk) throws IOException {
-        try (Disk.File file = disk.open(SnapshotFile.VALID)) {
+        try (Disk.File file = SnapshotFiles.open(disk).orElseThrow()) {
             SnapshotFile.Opened source = SnapshotFile.open(file);
             Snapshot head = source.head();
             Snapshot older = new Snapshot(

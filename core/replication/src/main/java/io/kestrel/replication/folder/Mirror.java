@@ -1,5 +1,6 @@
 package io.kestrel.replication.folder;
 
+import io.kestrel.replication.snapshot.Framer;
 import io.kestrel.platform.Disk;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.LogPiece;
@@ -106,7 +107,8 @@ public final class Mirror {
 
     /** A snapshot file of the state as it is now, in chunks that are each valid until the next. Applying may go on between them. */
     public Iterator<ByteBuffer> snapshot() {
-        var framer = new SnapshotFile.Framer(SnapshotFile.CHUNK_BYTES);
+        var framer = new Framer(0);
+        ByteBuffer room = ByteBuffer.allocate(SnapshotFile.CHUNK_BYTES);
         Snapshot head =
                 new Snapshot("", 1, index, term, timeMs, List.of(), Agreement.Confirmed.NONE, false, Lineage.NONE);
         Deque<Image> parts =
@@ -119,14 +121,14 @@ public final class Mirror {
 
             @Override
             public ByteBuffer next() {
-                ByteBuffer room = framer.begin();
+                room.clear();
                 // Only the last chunk is empty.
                 while (room.position() == 0 && !parts.isEmpty()) {
                     if (!parts.getFirst().writeTo(room)) {
                         parts.removeFirst();
                     }
                 }
-                return framer.end(room.position());
+                return framer.plain(room.flip());
             }
         };
     }

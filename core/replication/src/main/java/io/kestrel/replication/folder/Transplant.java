@@ -1,5 +1,6 @@
 package io.kestrel.replication.folder;
 
+import io.kestrel.replication.snapshot.SnapshotFiles;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Scratchpad;
 import io.kestrel.protocol.Lineage;
@@ -11,7 +12,6 @@ import io.kestrel.replication.snapshot.Snapshot;
 import io.kestrel.replication.snapshot.SnapshotFile;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
 
@@ -30,11 +30,7 @@ public final class Transplant {
 
     /** The file stays readable after a newer snapshot has taken its name. */
     public static Optional<Disk.File> openSnapshot(Disk dataFolder) throws IOException {
-        try {
-            return Optional.of(dataFolder.open(SnapshotFile.VALID));
-        } catch (NoSuchFileException none) {
-            return Optional.empty();
-        }
+        return SnapshotFiles.open(dataFolder);
     }
 
     /** The state machine's image in a snapshot file. Reading it throws where the file is damaged. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * index, so no other can supply the rest.
  */
 final class SnapshotFetch {
+    /** Asked for and not yet on the disk. Twice this would have the source close the link as too full. */
+    private static final long WINDOW_BYTES = 32L * SnapshotFile.CHUNK_BYTES;
+
     private final Platform platform;
     private final ReplicaSettings settings;
     private final History history;
@@ -109,7 +112,7 @@ final class SnapshotFetch {
         for (;
                 link != null
                         && !ended
-                        && askedBytes < writtenBytes + (long) settings.fetchWindow() * SnapshotFile.CHUNK_BYTES;
+                        && askedBytes < writtenBytes + WINDOW_BYTES;
                 askedBytes += SnapshotFile.CHUNK_BYTES) {
             peers.reply(link, new PeerMessage.FetchSnapshot(id(), askedBytes));
         }

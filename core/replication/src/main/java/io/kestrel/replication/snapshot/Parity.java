@@ -20,7 +20,28 @@ final class Parity {
     private final List<UnsafeBuffer> columns = new ArrayList<>();
     private final IntArrayList checksums = new IntArrayList();
     private long size;
+    private int lastInt;
     private boolean foundDamage;
+
+    /** One that further bytes can be added to, while this stays as it is. */
+    Parity copy() {
+        Parity copy = new Parity();
+        columns.forEach(column -> copy.columns.add(new UnsafeBuffer(column.byteArray().clone())));
+        copy.checksums.addAll(checksums);
+        copy.size = size;
+        copy.lastInt = lastInt;
+        copy.foundDamage = foundDamage;
+        return copy;
+    }
+
+    long size() {
+        return size;
+    }
+
+    /** The last four bytes, which in a snapshot are a checksum of the rest. */
+    int lastInt() {
+        return lastInt;
+    }
 
     /** Takes in the file's next bytes, and leaves the buffer as it is. */
     void add(ByteBuffer next) {
@@ -39,6 +60,9 @@ final class Parity {
             xor(columns.get(cell % COLUMNS), inCell, new UnsafeBuffer(bytes, at, length));
             at += length;
             size += length;
+        }
+        for (int at = Math.max(0, bytes.capacity() - Integer.BYTES); at < bytes.capacity(); at++) {
+            lastInt = lastInt << Byte.SIZE | bytes.getByte(at) & 0xFF;
         }
     }
 

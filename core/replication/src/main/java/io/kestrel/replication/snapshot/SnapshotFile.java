@@ -1,28 +1,44 @@
 package io.kestrel.replication.snapshot;
 
 import io.kestrel.platform.Disk;
-import io.kestrel.protocol.Checksum;
 import io.kestrel.replication.Image;
-import io.kestrel.replication.ReplicaSettings;
-import io.kestrel.replication.StateMachine;
 import io.kestrel.replication.log.Envelope;
-import io.kestrel.replication.log.ForeignDataException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
-/** A snapshot on disk: its head, then the image in chunks. Each has a length and a running checksum; the last is empty. */
+/**
+ * A snapshot's bytes, which are a row of sections. Each has a head, then an image in chunks, and last an empty chunk. The
+ * first image is whole, and each later one holds what had changed since the one before. So the bytes up to the end of any
+ * section are a snapshot too.
+ *
+ * <p>A chunk starts with its length and flags, and a checksum of all so far. A {@linkplain Snapshot#packed packed} section's
+ * chunks are compressed, and it ends with its own length, by which a reader finds the last head. Only such a section can
+ * be followed by another.
+ */
 public final class SnapshotFile {
     public static final String VALID = "snapshot";
     static final String PARTIAL = "snapshot.partial";
-    static final String DAMAGED = "damaged-snapshot";
     public static final int CHUNK_BYTES = 256 << 10;
 
-    private static final int PREFIX_BYTES = 2 * Integer.BYTES;
-    private static final Envelope<Snapshot> HEAD = new Envelope<>(Snapshot.class);
+    static final int PREFIX_BYTES = 2 * Integer.BYTES;
+    static final int LENGTH_MASK = (1 << 24) - 1;
+    static final int PACKED = 1 << 24;
+
+    /** The chunk holds {@linkplain Image#runBytes runs}, which later sections still need. */
+    static final int RUNS = 1 << 25;
+
+    /** The chunk holds the length of its section before it. It lies between two empty ones, which give its checksums. */
+    static final int FOOT = 1 << 26;
+
+    /** That chunk, and the last. */
+    static final int FOOT_BYTES = 2 * PREFIX_BYTES + Long.BYTES;
+
+    private static final Envelope<Snapshot> PLAIN_HEAD = new Envelope<>(Snapshot.class);
+
+    /** A release that would take packed chunks for damage refuses this. */
+    static final Envelope<Snapshot> HEAD = new Envelope<>(Snapshot.class, 2);
 
     private SnapshotFile() {}
 
@@ -35,36 +51,26 @@ public final class SnapshotFile {
         DamagedException(long position, IOException badSector) {
             super("the snapshot cannot be read at byte " + position + ": " + badSector.getMessage(), badSector);
         }
-    }
 
-    public static DirectBuffer headOf(Snapshot snapshot) {
-        return HEAD.seal(snapshot);
-    }
-
-    /** Reads a file into the state machine, which keeps its old state if this throws. {@code seen} is shown all its bytes. */
-    static Snapshot restore(
-            Disk disk, String name, ReplicaSettings settings, StateMachine machine, Consumer<ByteBuffer> seen)
-            throws IOException {
-        try (Disk.File file = disk.open(name)) {
-            Opened opened = open(file, seen);
-            ForeignDataException.check(opened.head.owner(), settings.groupStamp());
-            machine.restore(opened.image);
-            return opened.head;
+        /** For a machine that finds its image wrong. */
+        public DamagedException(String cause) {
+            super("the snapshot is damaged: " + cause);
         }
     }
 
-    /** Durably makes this the valid snapshot of a node that is not running. */
+    public static DirectBuffer headOf(Snapshot snapshot) {
+        return (snapshot.packed() ? HEAD : PLAIN_HEAD).seal(snapshot);
+    }
+
+    /** Durably makes this the valid snapshot of a node that is not running. The head is of one that is not packed. */
     public static void write(Disk disk, Snapshot head, InputStream image) throws IOException {
-        Framer framer = new Framer(CHUNK_BYTES);
+        Framer framer = new Framer(0);
         try (Disk.File file = disk.create(PARTIAL)) {
-            ByteBuffer first = framer.begin();
-            Image.of(headOf(head)).writeTo(first);
-            file.write(0, framer.end(first.position()));
+            file.write(0, framer.head(head));
             byte[] chunk;
             do {
                 chunk = image.readNBytes(CHUNK_BYTES);
-                framer.begin().put(chunk);
-                file.write(file.size(), framer.end(chunk.length));
+                file.write(file.size(), framer.plain(ByteBuffer.wrap(chunk)));
             } while (chunk.length > 0);
             file.sync();
         }
@@ -72,22 +78,12 @@ public final class SnapshotFile {
         disk.syncFolder();
     }
 
-    /** The image is checked as it is read. */
+    /** The last head, and one image of its state, which is checked as it is read. */
     public record Opened(Snapshot head, InputStream image) {}
 
     public static Opened open(Disk.File file) throws IOException {
-        return open(file, bytes -> {});
-    }
-
-    private static Opened open(Disk.File file, Consumer<ByteBuffer> seen) throws IOException {
-        Chunks chunks = new Chunks(file, seen);
-        chunks.next();
-        Snapshot head = HEAD.open(new UnsafeBuffer(chunks.chunk, 0, chunks.chunk.limit()), 0);
-        if (head == null) {
-            throw new DamagedException(0);
-        }
-        chunks.next();
-        return new Opened(head, chunks);
+        SnapshotReader reader = new SnapshotReader(file, bytes -> {});
+        return new Opened(reader.head(), reader);
     }
 
     /** Only a failed read counts as damage. A file that cannot be opened may be sound, in a process that is not. */
@@ -96,83 +92,6 @@ public final class SnapshotFile {
             file.read(position, into);
         } catch (IOException e) {
             throw new DamagedException(position, e);
-        }
-    }
-
-    /** Frames chunks for one file. */
-    public static final class Framer {
-        private final ByteBuffer chunk;
-        private int checksum;
-
-        public Framer(int chunkBytes) {
-            chunk = ByteBuffer.allocate(PREFIX_BYTES + chunkBytes);
-        }
-
-        /** Room for the next chunk's bytes. */
-        public ByteBuffer begin() {
-            return chunk.clear().position(PREFIX_BYTES).slice();
-        }
-
-        public ByteBuffer end(int length) {
-            checksum = Checksum.extend(checksum, new UnsafeBuffer(chunk), PREFIX_BYTES, length);
-            return chunk.putInt(0, length)
-                    .putInt(Integer.BYTES, checksum)
-                    .position(0)
-                    .limit(PREFIX_BYTES + length);
-        }
-    }
-
-    private static final class Chunks extends InputStream {
-        private final Disk.File file;
-        private final Consumer<ByteBuffer> seen;
-        private final ByteBuffer chunk;
-        private long position;
-        private int checksum;
-
-        Chunks(Disk.File file, Consumer<ByteBuffer> seen) throws IOException {
-            this.seen = seen;
-            this.file = file;
-            this.chunk = ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, file.size()));
-        }
-
-        void next() throws IOException {
-            ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
-            SnapshotFile.read(file, position, prefix);
-            int length = prefix.getInt(0);
-            if (prefix.hasRemaining() || length < 0 || length > chunk.capacity()) {
-                throw new DamagedException(position);
-            }
-            SnapshotFile.read(file, position + PREFIX_BYTES, chunk.clear().limit(length));
-            checksum = Checksum.extend(checksum, new UnsafeBuffer(chunk), 0, length);
-            boolean earlyEnd = length == 0 && position + PREFIX_BYTES != file.size();
-            if (chunk.hasRemaining() || checksum != prefix.getInt(Integer.BYTES) || earlyEnd) {
-                throw new DamagedException(position);
-            }
-            seen.accept(prefix.flip());
-            seen.accept(chunk.flip());
-            position += PREFIX_BYTES + length;
-        }
-
-        private boolean fill() throws IOException {
-            if (!chunk.hasRemaining() && chunk.limit() > 0) {
-                next();
-            }
-            return chunk.hasRemaining();
-        }
-
-        @Override
-        public int read() throws IOException {
-            return fill() ? chunk.get() & 0xFF : -1;
-        }
-
-        @Override
-        public int read(byte[] into, int offset, int length) throws IOException {
-            if (length > 0 && !fill()) {
-                return -1;
-            }
-            int count = Math.min(length, chunk.remaining());
-            chunk.get(into, offset, count);
-            return count;
         }
     }
 }

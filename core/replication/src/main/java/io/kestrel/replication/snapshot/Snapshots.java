@@ -1,5 +1,6 @@
 package io.kestrel.replication.snapshot;
 
+import java.nio.file.NoSuchFileException;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Disk;
@@ -10,10 +11,16 @@ import io.kestrel.replication.ReplicaSettings;
 import io.kestrel.replication.StateMachine;
 import io.kestrel.replication.WritePace;
 import io.kestrel.replication.digest.Agreement;
+import io.kestrel.replication.log.ForeignDataException;
 import io.kestrel.replication.log.Membership;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +30,18 @@ import org.jspecify.annotations.Nullable;
  * output up to it is on disk.
  */
 public final class Snapshots {
+    /** Until these rules have started, a member or a keeper may be of a release that cannot read a packed snapshot. */
+    private static final int PACKED_SINCE_RULES = 7;
+
+    /** Only a whole snapshot finds a bit that has flipped in memory which nothing writes, or replaces a file that has rotted. */
+    private static final int USUAL_MOST_FILES = 100;
+
+    /** The loop fills one while the worker packs and writes the other. */
+    private static final int CHUNK_BUFFERS = 2;
+
     private record Piece(Optional<DirectBuffer> bytes, boolean sound) {
-        static final Piece ABSENT = new Piece(Optional.empty(), false);
+        static final Piece GONE = new Piece(Optional.empty(), true);
+        static final Piece PAST_MENDING = new Piece(Optional.empty(), false);
 
         /** Only the last is short. */
         boolean isFull() {
@@ -32,28 +49,39 @@ public final class Snapshots {
         }
     }
 
+    private record Validated(SnapshotFiles.Extent extent, List<String> retired, boolean allThere) {}
+
     private final Platform platform;
     private final ReplicaSettings settings;
     private final Disk disk;
     private final Worker worker;
     private final StateMachine machine;
+    private final Deque<ByteBuffer> spareChunks = new ArrayDeque<>();
+
+    /** Those of the valid snapshot, and of the earlier ones that it goes on from. */
+    private final Set<Long> validIds = new HashSet<>();
+
     private Snapshot valid = Snapshot.NONE;
+    private SnapshotFiles.Extent extent = SnapshotFiles.Extent.NONE;
     private long validBytes;
     private boolean damaged;
-    private boolean readingImage;
+
+    /** Whether the machine's changes are those since the valid snapshot, and could be added to it. */
+    private boolean extendable;
+
+    private boolean hadFewChanges = true;
     private WritePace pace;
     private long restedNs;
     private long fetchedUntilNs;
-    private @Nullable Runnable nextChunk;
+
+    /** The image that is being read. */
+    private @Nullable Copy copy;
 
     /** Identifies the one job that may write the partial file. Replacing it cancels that job. */
     private @Nullable Object owner;
 
-    /** The ID of the file under the valid name. Used only by the worker. */
-    private long idOnDisk;
-
-    /** Of that file. Used only by the worker. */
-    private Parity parityOnDisk = new Parity();
+    /** Used only by the worker, once the node has started. */
+    private final SnapshotFiles files;
 
     /** Used only by the worker. */
     private Disk.@Nullable Appender partialFile;
@@ -64,29 +92,51 @@ public final class Snapshots {
         this.disk = disk;
         this.worker = platform.worker("snapshots");
         this.machine = machine;
+        this.files = new SnapshotFiles(disk);
         this.pace = new WritePace(platform);
         this.restedNs = platform.nanoTime();
         this.fetchedUntilNs = restedNs;
-        if (disk.list().contains(SnapshotFile.VALID)) {
-            try {
-                valid = SnapshotFile.restore(disk, SnapshotFile.VALID, settings, machine, parityOnDisk::add);
-                idOnDisk = valid.id();
-                try (Disk.File file = disk.open(SnapshotFile.VALID)) {
-                    validBytes = file.size();
-                }
-                platform.log("read the snapshot at " + valid.index() + " in "
-                        + (platform.nanoTime() - restedNs) / 1_000_000 + " ms");
-            } catch (SnapshotFile.DamagedException e) {
-                platform.log(String.valueOf(e.getMessage()));
-                disk.rename(SnapshotFile.VALID, SnapshotFile.DAMAGED);
-            }
+        try {
+            valid = files.load((file, parity) -> {
+                SnapshotReader read = restore(file, machine, parity::add);
+                validBytes = read.imageBytes();
+                platform.log("read the snapshot at " + read.head().index() + " in "
+                        + (platform.nanoTime() - restedNs) / 1_000_000 + " ms" + describeChanges());
+                return read.head();
+            });
+            validIds.add(valid.id());
+            extent = files.extent();
+            extendable = valid.packed();
+        } catch (SnapshotFile.DamagedException e) {
+            platform.log(String.valueOf(e.getMessage()));
+            files.setAside();
         }
+        delete(files.retired());
+    }
+
+    private String describeChanges() {
+        int added = files.extent().files() - 1;
+        return added == 0 ? "" : ", with changes from " + added + " more files";
+    }
+
+    /** The machine keeps its old state if this throws. */
+    private SnapshotReader restore(Disk.File file, StateMachine target, Consumer<ByteBuffer> seen) throws IOException {
+        SnapshotReader reader = new SnapshotReader(file, seen);
+        ForeignDataException.check(reader.head().owner(), settings.groupStamp());
+        target.restore(reader);
+        return reader;
+    }
+
+    /** A job for each, since a long one would pass for a stuck disk. */
+    private void delete(List<String> names) {
+        names.forEach(name -> worker.run(() -> disk.delete(name), () -> {}));
     }
 
     public Snapshot valid() {
         return valid;
     }
 
+    /** Unpacked, and so at least what its state takes in memory. */
     public long validBytes() {
         return validBytes;
     }
@@ -101,7 +151,9 @@ public final class Snapshots {
             target.reset();
             return valid;
         }
-        return SnapshotFile.restore(disk, SnapshotFile.VALID, settings, target, bytes -> {});
+        try (Disk.File file = SnapshotFiles.open(disk).orElseThrow(() -> new NoSuchFileException(SnapshotFile.VALID))) {
+            return restore(file, target, bytes -> {}).head();
+        }
     }
 
     public boolean isBusy() {
@@ -109,12 +161,35 @@ public final class Snapshots {
     }
 
     public boolean isReadingImage() {
-        return readingImage;
+        return copy != null;
     }
 
-    /** Whether as long has passed since the last snapshot as it took. */
+    public boolean isReadingWholeImage() {
+        return copy != null && !copy.partial.extending;
+    }
+
+    /** Whether as long has passed since the last whole snapshot as it took. */
     public boolean hasRested() {
         return platform.nanoTime() - restedNs >= 0;
+    }
+
+    /** Whether the next snapshot is likely to need only what has changed, going by the last. */
+    public boolean expectsToExtend() {
+        return hadFewChanges && canExtend();
+    }
+
+    private boolean canExtend() {
+        return extendable && !damaged && !hasGrownBy(2);
+    }
+
+    /** Whether so many changes have been added that a whole snapshot should replace them. */
+    public boolean isLong() {
+        return hasGrownBy(1);
+    }
+
+    private boolean hasGrownBy(int halves) {
+        return extent.files() > halves * USUAL_MOST_FILES
+                || extent.bytes() - extent.firstBytes() > halves * extent.firstBytes() / 2;
     }
 
     /** Whether a member has lately asked for a piece of the valid snapshot. It may have begun while this node led. */
@@ -127,8 +202,14 @@ public final class Snapshots {
         pace.hurry();
     }
 
-    /** Snapshots the machine as it is now. */
-    public void take(long index, long term, long timeMs, Membership.Roll roll, Agreement.Confirmed confirmed) {
+    /** Snapshots the machine as it is now. If it {@code mayExtend} the valid snapshot, and little has changed, it writes only that. */
+    public void take(
+            long index,
+            long term,
+            long timeMs,
+            Membership.Roll roll,
+            Agreement.Confirmed confirmed,
+            boolean mayExtend) {
         Snapshot snapshot = new Snapshot(
                 settings.groupStamp(),
                 platform.random().nextLong(),
@@ -138,64 +219,123 @@ public final class Snapshots {
                 roll.members(),
                 confirmed,
                 roll.binding(),
-                roll.lineage());
-        Partial partial = begin();
-        pace = new WritePace(platform);
-        int chunkBytes = (int) Math.max(8 << 10, Math.min(SnapshotFile.CHUNK_BYTES, settings.snapshotEveryBytes()));
-        DirectBuffer head = SnapshotFile.headOf(snapshot);
-        // The head is read from one chunk.
-        SnapshotFile.Framer framer = new SnapshotFile.Framer(Math.max(chunkBytes, head.capacity()));
-        long startNs = platform.nanoTime();
-        platform.log("starting a snapshot at " + index);
+                roll.lineage(),
+                machine.startedRules() >= PACKED_SINCE_RULES);
         Image image = machine.image();
-        readingImage = true;
-        copy(
-                Image.of(head),
-                framer,
-                partial,
-                () -> copy(image, framer, partial, () -> {
-                    readingImage = false;
-                    restedNs = platform.nanoTime() + (platform.nanoTime() - startNs);
-                    framer.begin();
-                    partial.append(framer.end(0), () -> {});
-                    partial.finish(() -> partial.validate(
-                            snapshot,
-                            () -> platform.log("took a snapshot at " + index + ": " + (partial.size() >> 20)
-                                    + " MiB in " + (platform.nanoTime() - startNs) / 1_000_000 + " ms")));
-                }));
+        hadFewChanges = image.hasFewChanges();
+        boolean extending = mayExtend && hadFewChanges && canExtend();
+        Partial partial = begin(extending);
+        pace = new WritePace(platform);
+        if (extending) {
+            image.narrow();
+        } else {
+            platform.log("starting a snapshot at " + index);
+        }
+        copy = new Copy(snapshot, image, partial);
     }
 
     /** Goes on copying. Call it only while the machine is at rest. */
     public void poll() {
-        if (nextChunk != null && pace.allowsMore()) {
-            Runnable copy = nextChunk;
-            nextChunk = null;
-            copy.run();
+        if (copy != null && copy.unwritten < CHUNK_BUFFERS && pace.allowsMore()) {
+            copy.next();
         }
     }
 
-    private void copy(Image image, SnapshotFile.Framer framer, Partial partial, Runnable done) {
-        nextChunk = partial.ifCurrent(() -> {
-            ByteBuffer room = framer.begin();
+    /** Takes an image to the disk, a chunk at a time. */
+    private final class Copy {
+        private final Snapshot snapshot;
+        private final Image image;
+        private final Partial partial;
+        private final long startNs = platform.nanoTime();
+        private int unwritten;
 
-            boolean more = image.writeTo(room);
-            pace.onWrite(room.position());
-            Runnable next = more ? () -> copy(image, framer, partial, done) : done;
-            partial.append(room.position() == 0 ? ByteBuffer.allocate(0) : framer.end(room.position()), next);
-        });
+        /** Used only by the worker. */
+        private Framer framer = new Framer(0);
+
+        Copy(Snapshot snapshot, Image image, Partial partial) {
+            this.snapshot = snapshot;
+            this.image = image;
+            this.partial = partial;
+            worker.run(
+                    () -> {
+                        framer = new Framer(partial.parity.lastInt());
+                        partial.write(framer.head(snapshot));
+                    },
+                    () -> {});
+        }
+
+        void next() {
+            int chunkBytes = (int) Math.max(8 << 10, Math.min(SnapshotFile.CHUNK_BYTES, settings.snapshotEveryBytes()));
+            ByteBuffer chunk = spareChunks.isEmpty() ? ByteBuffer.allocate(chunkBytes) : spareChunks.remove();
+            boolean more = image.writeTo(chunk.clear());
+            int length = chunk.position();
+            int frontBytes = length - image.runBytes();
+            pace.onWrite(length);
+            partial.imageBytes += length;
+            unwritten++;
+            worker.run(
+                    () -> {
+                        write(chunk.slice(0, frontBytes), 0);
+                        write(chunk.slice(frontBytes, length - frontBytes), SnapshotFile.RUNS);
+                    },
+                    () -> {
+                        unwritten--;
+                        spareChunks.add(chunk);
+                    });
+            if (!more) {
+                end();
+            }
+        }
+
+        private void write(ByteBuffer bytes, int flags) throws IOException {
+            if (bytes.hasRemaining()) {
+                partial.write(snapshot.packed() ? framer.packed(bytes, flags) : framer.plain(bytes));
+            }
+        }
+
+        private void end() {
+            copy = null;
+            if (!partial.extending) {
+                restedNs = platform.nanoTime() + (platform.nanoTime() - startNs);
+            }
+            worker.run(
+                    () -> {
+                        if (snapshot.packed()) {
+                            partial.write(framer.plain(ByteBuffer.allocate(0)));
+                            partial.write(framer.foot());
+                        }
+                        partial.write(framer.plain(ByteBuffer.allocate(0)));
+                    },
+                    () -> {});
+            partial.finish(() -> partial.validate(snapshot, () -> {
+                if (!partial.extending) {
+                    platform.log("took a snapshot at " + snapshot.index() + ": " + (validBytes >> 20) + " MiB in "
+                            + (platform.nanoTime() - startNs) / 1_000_000 + " ms, and " + (extent.bytes() >> 20)
+                            + " MiB on disk");
+                }
+            }));
+        }
     }
 
-    /** Starts a new partial file, cancelling whatever was writing the last. */
+    /** Starts a new partial file for a whole snapshot, cancelling whatever was writing the last. */
     public Partial begin() {
-        Partial partial = new Partial();
+        return begin(false);
+    }
+
+    private Partial begin(boolean extending) {
+        Partial partial = new Partial(extending);
         owner = partial;
-        readingImage = false;
+        copy = null;
+        extendable = false;
         hurry();
         worker.run(
                 () -> {
                     closePartial();
                     disk.delete(SnapshotFile.PARTIAL);
                     partialFile = disk.createBulk(SnapshotFile.PARTIAL);
+                    if (extending) {
+                        partial.parity = files.copyParity();
+                    }
                 },
                 () -> {});
         return partial;
@@ -208,19 +348,19 @@ public final class Snapshots {
         }
     }
 
-    /** Whether the valid snapshot's file has been found bad, so that a restart would lose this node's state. */
+    /** Whether the valid snapshot's files have been found bad, so that a restart would lose this node's state. */
     public boolean isDamaged() {
         return damaged;
     }
 
     public void onDamage(long id) {
-        if (id == valid.id() && !damaged) {
+        if (validIds.contains(id) && !damaged) {
             damaged = true;
             platform.log("the snapshot at " + valid.index() + " is damaged, and will be replaced");
         }
     }
 
-    /** Reads a piece of the valid snapshot. The piece is empty at the end, and absent if that snapshot is gone or past mending. */
+    /** Reads a piece of a snapshot. The piece is short at the end, and absent if that snapshot is gone or past mending. */
     public void read(long id, long offset, Consumer<Optional<DirectBuffer>> done) {
         worker.call(() -> readPiece(id, offset), piece -> {
             if (!piece.sound) {
@@ -232,47 +372,46 @@ public final class Snapshots {
     }
 
     private Piece readPiece(long id, long offset) throws IOException {
-        if (id != idOnDisk || !disk.list().contains(SnapshotFile.VALID)) {
-            return Piece.ABSENT;
-        }
-        try (Disk.File file = disk.open(SnapshotFile.VALID)) {
-            DirectBuffer bytes = parityOnDisk.read(file, offset, SnapshotFile.CHUNK_BYTES);
-            return new Piece(Optional.of(bytes), !parityOnDisk.hasFoundDamage());
+        try {
+            return files.holds(id) ? new Piece(Optional.of(files.read(id, offset)), !files.hasFoundDamage()) : Piece.GONE;
         } catch (SnapshotFile.DamagedException e) {
-            return Piece.ABSENT;
+            return Piece.PAST_MENDING;
         }
     }
 
     /** Sets the valid snapshot aside, so that a restart cannot bring back a state that has diverged. */
     public void discard(Runnable done) {
         owner = new Object();
-        worker.run(
-                () -> {
-                    if (disk.list().contains(SnapshotFile.VALID)) {
-                        disk.rename(SnapshotFile.VALID, SnapshotFile.DAMAGED);
-                        disk.syncFolder();
-                    }
-                },
-                done);
+        copy = null;
+        worker.run(files::setAside, done);
     }
 
     /** A snapshot on its way to the disk. Once it is cancelled, its callbacks stop. */
     public final class Partial {
-        private final Parity parity = new Parity();
+        private final boolean extending;
         private long size;
+        private long imageBytes;
 
+        /** Of the valid files too, if it extends them. Used only by the worker. */
+        private Parity parity = new Parity();
+
+        private Partial(boolean extending) {
+            this.extending = extending;
+        }
+
+        /** How much has been appended. */
         public long size() {
             return size;
         }
 
         public void append(ByteBuffer bytes, Runnable done) {
             size += bytes.remaining();
-            worker.run(
-                    () -> {
-                        parity.add(bytes);
-                        requireNonNull(partialFile).append(bytes);
-                    },
-                    ifCurrent(done));
+            worker.run(() -> write(bytes), ifCurrent(done));
+        }
+
+        private void write(ByteBuffer bytes) throws IOException {
+            parity.add(bytes);
+            requireNonNull(partialFile).append(bytes);
         }
 
         /** Syncs the file, which is then whole. */
@@ -288,29 +427,49 @@ public final class Snapshots {
         }
 
         public Snapshot restore() throws IOException {
-            return SnapshotFile.restore(disk, SnapshotFile.PARTIAL, settings, machine, bytes -> {});
+            try (Disk.File file = disk.open(SnapshotFile.PARTIAL)) {
+                SnapshotReader read = Snapshots.this.restore(file, machine, bytes -> {});
+                imageBytes = read.imageBytes();
+                return read.head();
+            }
         }
 
         public void validate(Snapshot snapshot, Runnable done) {
             machine.makeDurable(
                     pace,
-                    ifCurrent(() -> worker.run(
-                            () -> {
-                                disk.rename(SnapshotFile.PARTIAL, SnapshotFile.VALID);
-                                disk.syncFolder();
-                                idOnDisk = snapshot.id();
-                                parityOnDisk = parity;
-                            },
-                            () -> {
-                                valid = snapshot;
-                                validBytes = size;
-                                damaged = false;
-                                ifCurrent(() -> {
-                                            owner = null;
-                                            done.run();
-                                        })
-                                        .run();
-                            })));
+                    ifCurrent(() -> worker.call(() -> rename(snapshot), validated -> {
+                        onValid(snapshot, validated);
+                        if (this.equals(owner)) {
+                            owner = null;
+                            extendable = snapshot.packed();
+                            done.run();
+                        }
+                    })));
+        }
+
+        private Validated rename(Snapshot snapshot) throws IOException {
+            if (extending) {
+                files.extend(snapshot.id(), parity);
+            } else {
+                files.replace(snapshot.id(), parity);
+            }
+            return new Validated(files.extent(), files.retired(), files.areAllThere());
+        }
+
+        private void onValid(Snapshot snapshot, Validated validated) {
+            if (!extending) {
+                validIds.clear();
+                validBytes = 0;
+                damaged = false;
+            }
+            valid = snapshot;
+            validIds.add(snapshot.id());
+            validBytes += imageBytes;
+            extent = validated.extent;
+            delete(validated.retired);
+            if (!validated.allThere) {
+                onDamage(snapshot.id());
+            }
         }
 
         public void cancel() {
