@@ -25,6 +25,9 @@ final class MemoryImage implements Image {
     private static final int HEAD_BYTES = 3 * Integer.BYTES;
     private static final int ARRAY_HEAD_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
+    /** So a small state, such as the simulator's, takes the same paths as a large one. */
+    private static final long ALWAYS_FEW_BYTES = 96 << 10;
+
     // The heads of runs that have no words.
     static final long NEWER = 0;
     static final long END = 1;
@@ -55,7 +58,7 @@ final class MemoryImage implements Image {
             shadow.start(place++);
         }
         long words = layouts.arrays().stream().mapToLong(Region::words).sum();
-        hasFewChanges = sameArrays && changedBytes < words * Long.BYTES / 2;
+        hasFewChanges = sameArrays && changedBytes < Math.max(ALWAYS_FEW_BYTES, words * Long.BYTES / 2);
     }
 
     private ByteBuffer head(int format) {

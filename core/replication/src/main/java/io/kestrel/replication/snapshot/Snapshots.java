@@ -36,6 +36,9 @@ public final class Snapshots {
     /** Only a whole snapshot finds a bit that has flipped in memory which nothing writes, or replaces a file that has rotted. */
     private static final int USUAL_MOST_FILES = 100;
 
+    /** So many are quick to load, whatever their sizes. */
+    private static final int FEW_FILES = 3;
+
     /** The loop fills one while the worker packs and writes the other. */
     private static final int CHUNK_BUFFERS = 2;
 
@@ -188,8 +191,9 @@ public final class Snapshots {
     }
 
     private boolean hasGrownBy(int halves) {
+        long addedBytes = extent.bytes() - extent.firstBytes();
         return extent.files() > halves * USUAL_MOST_FILES
-                || extent.bytes() - extent.firstBytes() > halves * extent.firstBytes() / 2;
+                || (extent.files() > halves * FEW_FILES && addedBytes > halves * extent.firstBytes() / 2);
     }
 
     /** Whether a member has lately asked for a piece of the valid snapshot. It may have begun while this node led. */
