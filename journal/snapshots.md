@@ -75,7 +75,7 @@ going on. The snapshot was in the page cache.
 
 So a node counts for its group within 5 s, but **may need 10 s or more before it could lead without delay**. It must replay
 all that has come since its last snapshot began, which was over 10 million orders in the slow cases. Snapshots often enough
-to halve that would keep this disk busy without a break. Writing only the lines that changed would not, and is not built.
+to halve that would keep this disk busy without a break. Writing only the lines that changed would not, and [came later](snapshots-of-changes.md).
 Snapshots have since become [due by time](leadership.md#replay-by-time), and a leader no longer waits for such a node.
 
 ## Where the memory lives

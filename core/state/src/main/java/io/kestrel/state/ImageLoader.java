@@ -110,7 +110,7 @@ final class ImageLoader {
             handOver();
         }
         batch.putLong(head);
-        in.readFully(batch.array(), batch.position(), count * Long.BYTES);
+        in.readFully(batch.array(), batch.arrayOffset() + batch.position(), count * Long.BYTES);
         batch.position(batch.position() + count * Long.BYTES);
         return count;
     }
@@ -140,7 +140,7 @@ final class ImageLoader {
     private ByteBuffer place(ByteBuffer runs) {
         for (int at = 0; at < runs.position(); ) {
             long head = runs.getLong(at);
-            arrays.get(numberIn(head)).copyFrom(firstIn(head), countIn(head), runs.array(), at + Long.BYTES);
+            arrays.get(numberIn(head)).copyFrom(firstIn(head), countIn(head), runs.array(), runs.arrayOffset() + at + Long.BYTES);
             at += (1 + countIn(head)) * Long.BYTES;
         }
         return runs.clear();
@@ -168,7 +168,7 @@ final class ImageLoader {
     }
 
     private ByteBuffer read(int bytes) throws IOException {
-        in.readFully(field.array(), 0, bytes);
+        in.readFully(field.array(), field.arrayOffset(), bytes);
         return field;
     }
 

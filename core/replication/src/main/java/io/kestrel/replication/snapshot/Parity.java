@@ -62,7 +62,7 @@ final class Parity {
             size += length;
         }
         for (int at = Math.max(0, bytes.capacity() - Integer.BYTES); at < bytes.capacity(); at++) {
-            lastInt = lastInt << Byte.SIZE | bytes.getByte(at) & 0xFF;
+            lastInt = lastInt << Byte.SIZE | (bytes.getByte(at) & 0xFF);
         }
     }
 

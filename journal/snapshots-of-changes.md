@@ -1,0 +1,63 @@
+# Snapshots of what has changed
+
+## The problem
+
+With 10 million accounts and 20 million orders, order management's snapshot was 3.4 GB and took 23 to 52 s. A member rested for as long again, and waited for the other two.
+So one had 708 MB of log to replay, a restart took 64 s, and a leader lost meanwhile stopped trading for up to 42 s. A rebuild copied 75 MB/s.
+
+## Keeping the state instead
+
+The other way to a short restart is state in shared memory, which outlives the process and is taken back to a commit by the undo log. We measured its parts with a small C program on 3.4 GB, twice, in processor time on a busy host, and did not build it.
+
+| | Private memory, huge pages | Shared memory |
+| --- | --- | --- |
+| A dependent random read | 158, 168 ns | 306, 314 ns |
+| First touch of all of it | 0.65, 0.63 s | 2.54, 2.51 s |
+| Unmapping, which a killed leader's links wait for | 16, 17 ms | 109, 81 ms |
+| Mapping it again and checking its parity | | 1.00, 0.93 s |
+
+Linux gives shared memory no huge pages unless root asks (`shmem_enabled`), so every order would pay for a quicker restart. It would save the load and a second of replay, and only when the process alone has died. A reboot, a rebuild
+and an upgrade would be as slow as before. It would also bring back the very memory that may have caused the crash, and the undo log would have to survive a kill in mid-write.
+
+## What is written
+
+| Option | Why, or why not |
+| --- | --- |
+| Changed pages of 4 KiB, in place | Hash tables and order pools are written at random, so [nearly every page changes](snapshots.md). A power cut would need a second copy of each |
+| Changed lines, and a slice of the rest each time | No whole snapshot ever, but a constant cost, and the oldest file could vanish under a fetch |
+| Changes merged into the first file in the background | A second path through the format. It would never look at the memory, so it would find no flipped bit |
+| **Changed 64-byte lines, in a file each, and sometimes a whole snapshot** | `Shadow` already kept a bit for each line that was written during a copy. It now keeps it between copies too |
+
+A snapshot is due after 1 s of applying if the last found under half of the state changed, and after 5 s as before otherwise. Changes need no turn and no rest.
+A whole one follows when they add up to half its size, or to 100 files. It waits for its turn, and changes go on meanwhile, up to twice those limits. An operator's and a backup's are always whole.
+
+- **One stream for every reader.** The files joined end to end are one valid file, and so is any start of it that ends with a section. The reader puts all sections' runs inside the last one's image.
+  So backups, restores, the keeper and the machines did not change. A fetch is not disturbed by a section that is added meanwhile.
+- **Crashes.** Each file is synced and then renamed. Sections are named for the first file's last checksum, so one rename retires them all.
+- **Upgrades.** Until rules 7 start, snapshots are whole and uncompressed, as 0.6.0 reads them.
+- **A missed write would be the worst bug,** since all members would write the same wrong file and drop their logs. So the writer checks each image of changes: the parity of the changed lines and that of the rest must add up to the
+  array's, which is kept by the writes. The reader checks the whole.
+- **What is weaker.** A bit that flips in a line which nothing writes is found at the next whole snapshot, so after minutes and not seconds. It cannot reach a file meanwhile. If its line is written first, it does reach that member's file,
+  and every reader refuses the file as damaged. Answers are checked by a majority either way.
+
+We first gave machines a `changes()` method beside `image()`. That ran through five classes. An image that can be narrowed just after it has begun needs none of them.
+
+## Compression
+
+Real snapshots of a million accounts and two million orders, in chunks of 256 KiB, by one thread's processor time:
+
+| | Order management, 348 MB | Pack; unpack, MB/s | Matching, 107 MB | Pack; unpack |
+| --- | --- | --- | --- | --- |
+| LZ4, native | 83.5 MB | 793; 3,900 | 63.8 MB | 334; 1,652 |
+| LZ4, in Java | 85.5 | 228; 569 | 60.9 | 90; 312 |
+| zstd, level -5 | 94.1 | 574; 1,220 | 61.8 | 261; 648 |
+| **zstd, level -1** | 59.3 | 477; 1,308 | 48.9 | 197; 597 |
+| zstd, level 1 | 49.9 | 424; 1,026 | 42.2 | 178; 479 |
+
+The disk and the link are shared with the log, and unpacking can use many threads, so size won. zstd was already in the jar, and its library can be kept out of a full temporary folder, which LZ4's cannot.
+
+## Loading and fetching
+
+One thread reads and checks the chunks, and the common pool unpacks them. That thread then gathers runs in batches of 2 MiB, which the pool copies into place, where the page faults are.
+
+A fetch has 8 MiB in flight, as it already had beside a standby. It still [comes from one member](bug-rebuild-restarted-by-each-leader.md).
