@@ -1,5 +1,6 @@
 package io.kestrel.replication;
 
+import io.kestrel.replication.snapshot.SnapshotFile;
 import io.kestrel.protocol.Member;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,6 @@ import java.util.Map;
  *
  * @param members where the members are; once the log names members, it decides who they are
  * @param zoneRanks by node, how much its zone is preferred for leaders, from 1 for the best; empty if there are no zones
- * @param fetchWindow how many pieces of a snapshot may be on their way
  */
 public record ReplicaSettings(
         String cluster,
@@ -19,8 +19,7 @@ public record ReplicaSettings(
         long electionTimeoutNs,
         int segmentBytes,
         long snapshotEveryBytes,
-        Map<String, Integer> zoneRanks,
-        int fetchWindow) {
+        Map<String, Integer> zoneRanks) {
     /** Zero if it is not known. */
     public int zoneRankOf(String member) {
         return zoneRanks.getOrDefault(member, 0);
@@ -43,6 +42,11 @@ public record ReplicaSettings(
     /** So much of the log's end stays in the process's own memory. */
     public long residentLogBytes() {
         return 4 * snapshotEveryBytes;
+    }
+
+    /** A snapshot is copied and sent in pieces of this size. Small settings make them small too, so that tests have many. */
+    public int pieceBytes() {
+        return (int) Math.max(8 << 10, Math.min(SnapshotFile.CHUNK_BYTES, snapshotEveryBytes));
     }
 
     /** Stamped on this node's own files. */

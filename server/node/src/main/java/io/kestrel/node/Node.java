@@ -256,9 +256,7 @@ public final class Node {
                 TimeUnit.MILLISECONDS.toNanos(tuning.electionTimeoutMs()),
                 tuning.logSegmentBytes(),
                 tuning.snapshotEveryBytes(),
-                config.zones().ranks(config.nodes()),
-                // Between two sites, a fetch must be several times as fast as the state can grow.
-                config.sites().hasStandby() ? 32 : 1);
+                config.zones().ranks(config.nodes()));
     }
 
     public static Machine machineOf(String group, Outboxes outboxes) {

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 class LentMachineTest {
     private static final List<Member> ALONE = List.of(new Member("a", new Address("a", 1)));
     private static final ReplicaSettings SETTINGS =
-            new ReplicaSettings("site", "group", "a", ALONE, 100 * World.MILLIS, 8 << 10, 1 << 20, Map.of(), 1);
+            new ReplicaSettings("site", "group", "a", ALONE, 100 * World.MILLIS, 8 << 10, 1 << 20, Map.of());
     private static final Key KEY = new Key(new Identity(Scope.NODE, "a", 0), "");
 
     private final World world = new World(1);

@@ -40,7 +40,7 @@ import org.junit.jupiter.api.Test;
 @SuppressWarnings("NullAway.Init")
 class SnapshotsOfChangesTest {
     private static final ReplicaSettings SETTINGS =
-            new ReplicaSettings("site", "group", "a", List.of(), 100 * World.MILLIS, 8 << 10, 64 << 10, Map.of(), 1);
+            new ReplicaSettings("site", "group", "a", List.of(), 100 * World.MILLIS, 8 << 10, 64 << 10, Map.of());
     private static final Membership.Roll ROLL = new Membership.Roll(List.of(), false, Lineage.NONE);
 
     private final World world = new World(1);
@@ -144,7 +144,7 @@ class SnapshotsOfChangesTest {
         host.disk().flipBit(host.disk().paths().get(1));
 
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        for (int length = SnapshotFile.CHUNK_BYTES; length == SnapshotFile.CHUNK_BYTES; ) {
+        for (int length = 1; length > 0; ) {
             List<Optional<DirectBuffer>> read = new ArrayList<>();
             snapshots.read(offered.id(), bytes.size(), read::add);
             world.runUntil(() -> !read.isEmpty(), World.SECONDS);

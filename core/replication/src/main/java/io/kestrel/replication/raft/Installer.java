@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Installer {
     /** A snapshot that a leader or a candidate has for this node. */
-    record Offer(String from, Link link, long id, long index) {}
+    record Offer(String from, Link link, long id, long index, int pieceBytes) {
+        Offer {
+            pieceBytes = pieceBytes > 0 ? pieceBytes : SnapshotFile.CHUNK_BYTES;
+        }
+    }
 
     private final Platform platform;
     private final ReplicaSettings settings;

@@ -101,7 +101,7 @@ public sealed interface PeerMessage {
             implements Lesson {}
 
     @Tag(22)
-    record CommittedSnapshot(long term, long id, long index, long indexTerm) implements Lesson {}
+    record CommittedSnapshot(long term, long id, long index, long indexTerm, @Since(7) int pieceBytes) implements Lesson {}
 
     record LogEnd(long term, long index) {
         boolean isBeyond(long otherTerm, long otherIndex) {
@@ -171,6 +171,7 @@ public sealed interface PeerMessage {
      * The heartbeat for a follower that needs a snapshot.
      *
      * @param logAfterIndex the leader has the log after this entry, so any snapshot from there on would do as well
+     * @param pieceBytes the size of all pieces but the last; 0 from an earlier release
      */
     @Tag(7)
     record OfferSnapshot(
@@ -179,7 +180,7 @@ public sealed interface PeerMessage {
             long id,
             long index,
             long indexTerm,
-            @Since(7) long logAfterIndex) implements PeerMessage {}
+            @Since(7) long logAfterIndex, @Since(7) int pieceBytes) implements PeerMessage {}
 
     @Tag(8)
     record FetchSnapshot(long id, long offset) implements PeerMessage {}

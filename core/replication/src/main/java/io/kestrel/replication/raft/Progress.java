@@ -283,8 +283,7 @@ final class Progress {
                             leaderRound,
                             snapshot.id(),
                             snapshot.index(),
-                            snapshot.term(),
-                            log.baseIndex()));
+                            snapshot.term(), log.baseIndex(), settings.pieceBytes()));
         } else {
             // Its stamp was made before it arrived, so this errs towards the past.
             send(

@@ -6,7 +6,6 @@ import io.kestrel.platform.Trickle;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Writer;
 import io.kestrel.replication.ReplicaSettings;
-import io.kestrel.replication.snapshot.SnapshotFile;
 import io.kestrel.replication.snapshot.Snapshots;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotFetch {
     /** Asked for and not yet on the disk. Twice this would have the source close the link as too full. */
-    private static final long WINDOW_BYTES = 32L * SnapshotFile.CHUNK_BYTES;
+    private static final long WINDOW_PIECES = 32;
 
     private final Platform platform;
     private final ReplicaSettings settings;
@@ -67,6 +66,9 @@ final class SnapshotFetch {
             return false;
         }
         if (offer.from().equals(first.from()) || offer.id() == id()) {
+            if (offer.pieceBytes() != first.pieceBytes()) {
+                return false;
+            }
             onSourceHeard(offer.link());
         } else if (link != null && trickle.hasMoved(link)) {
             heardNs = platform.nanoTime();
@@ -102,7 +104,7 @@ final class SnapshotFetch {
             writtenBytes += length;
             ask();
         });
-        if (length < SnapshotFile.CHUNK_BYTES) {
+        if (length < first.pieceBytes()) {
             ended = true;
             file.finish(whole);
         }
@@ -112,8 +114,8 @@ final class SnapshotFetch {
         for (;
                 link != null
                         && !ended
-                        && askedBytes < writtenBytes + WINDOW_BYTES;
-                askedBytes += SnapshotFile.CHUNK_BYTES) {
+                        && askedBytes < writtenBytes + WINDOW_PIECES * first.pieceBytes();
+                askedBytes += first.pieceBytes()) {
             peers.reply(link, new PeerMessage.FetchSnapshot(id(), askedBytes));
         }
     }

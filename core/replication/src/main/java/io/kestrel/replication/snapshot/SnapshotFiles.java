@@ -189,7 +189,7 @@ public final class SnapshotFiles {
     }
 
     /** A piece of a snapshot that it {@link #holds}, mended if need be. */
-    DirectBuffer read(long id, long offset) throws IOException {
+    DirectBuffer read(long id, long offset, int mostBytes) throws IOException {
         if (!areAllThere()) {
             throw new SnapshotFile.DamagedException("a file is missing");
         }
@@ -197,7 +197,7 @@ public final class SnapshotFiles {
             served = JoinedFile.open(disk, names);
         }
         long leftBytes = endsById.getOrDefault(id, 0L) - offset;
-        return parity.read(served, offset, (int) Math.max(0, Math.min(SnapshotFile.CHUNK_BYTES, leftBytes)));
+        return parity.read(served, offset, (int) Math.max(0, Math.min(mostBytes, leftBytes)));
     }
 
     boolean hasFoundDamage() {

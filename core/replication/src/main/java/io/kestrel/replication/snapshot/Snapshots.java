@@ -45,11 +45,6 @@ public final class Snapshots {
     private record Piece(Optional<DirectBuffer> bytes, boolean sound) {
         static final Piece GONE = new Piece(Optional.empty(), true);
         static final Piece PAST_MENDING = new Piece(Optional.empty(), false);
-
-        /** Only the last is short. */
-        boolean isFull() {
-            return bytes.isPresent() && bytes.get().capacity() == SnapshotFile.CHUNK_BYTES;
-        }
     }
 
     private record Validated(SnapshotFiles.Extent extent, List<String> retired, boolean allThere) {}
@@ -142,6 +137,10 @@ public final class Snapshots {
     /** Unpacked, and so at least what its state takes in memory. */
     public long validBytes() {
         return validBytes;
+    }
+
+    public int pieceBytes() {
+        return settings.pieceBytes();
     }
 
     public Snapshot reload() throws IOException {
@@ -269,8 +268,7 @@ public final class Snapshots {
         }
 
         void next() {
-            int chunkBytes = (int) Math.max(8 << 10, Math.min(SnapshotFile.CHUNK_BYTES, settings.snapshotEveryBytes()));
-            ByteBuffer chunk = spareChunks.isEmpty() ? ByteBuffer.allocate(chunkBytes) : spareChunks.remove();
+                        ByteBuffer chunk = spareChunks.isEmpty() ? ByteBuffer.allocate(pieceBytes()) : spareChunks.remove();
             boolean more = image.writeTo(chunk.clear());
             int length = chunk.position();
             int frontBytes = length - image.runBytes();
@@ -370,14 +368,15 @@ public final class Snapshots {
             if (!piece.sound) {
                 onDamage(id);
             }
-            fetchedUntilNs = platform.nanoTime() + (piece.isFull() ? settings.stuckDiskNs() : 0);
+            boolean hasMore = piece.bytes.isPresent() && piece.bytes.get().capacity() == pieceBytes();
+            fetchedUntilNs = platform.nanoTime() + (hasMore ? settings.stuckDiskNs() : 0);
             done.accept(piece.bytes);
         });
     }
 
     private Piece readPiece(long id, long offset) throws IOException {
         try {
-            return files.holds(id) ? new Piece(Optional.of(files.read(id, offset)), !files.hasFoundDamage()) : Piece.GONE;
+            return files.holds(id) ? new Piece(Optional.of(files.read(id, offset, pieceBytes())), !files.hasFoundDamage()) : Piece.GONE;
         } catch (SnapshotFile.DamagedException e) {
             return Piece.PAST_MENDING;
         }

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a node concludes from its real files and its witness when it starts. */
 class StoreTest {
     private static final ReplicaSettings SETTINGS =
-            new ReplicaSettings("cluster", "bus-1", "bus-1-a", List.of(), 1, 8192, 1, Map.of(), 1);
+            new ReplicaSettings("cluster", "bus-1", "bus-1-a", List.of(), 1, 8192, 1, Map.of());
 
     @TempDir
     Path folder;
@@ -210,7 +210,7 @@ class StoreTest {
 
     @Test
     void anotherNodesFolderIsRefused() {
-        ReplicaSettings other = new ReplicaSettings("cluster", "bus-1", "bus-1-b", List.of(), 1, 8192, 1, Map.of(), 1);
+        ReplicaSettings other = new ReplicaSettings("cluster", "bus-1", "bus-1-b", List.of(), 1, 8192, 1, Map.of());
 
         assertThatThrownBy(() -> StoreLoader.checkOwner(other, disk))
                 .isInstanceOf(ForeignDataException.class)
