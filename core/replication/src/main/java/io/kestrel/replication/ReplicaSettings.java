@@ -1,7 +1,7 @@
 package io.kestrel.replication;
 
-import io.kestrel.replication.snapshot.SnapshotFile;
 import io.kestrel.protocol.Member;
+import io.kestrel.replication.snapshot.SnapshotFile;
 import java.util.List;
 import java.util.Map;
 

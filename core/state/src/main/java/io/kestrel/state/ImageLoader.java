@@ -140,7 +140,8 @@ final class ImageLoader {
     private ByteBuffer place(ByteBuffer runs) {
         for (int at = 0; at < runs.position(); ) {
             long head = runs.getLong(at);
-            arrays.get(numberIn(head)).copyFrom(firstIn(head), countIn(head), runs.array(), runs.arrayOffset() + at + Long.BYTES);
+            arrays.get(numberIn(head))
+                    .copyFrom(firstIn(head), countIn(head), runs.array(), runs.arrayOffset() + at + Long.BYTES);
             at += (1 + countIn(head)) * Long.BYTES;
         }
         return runs.clear();

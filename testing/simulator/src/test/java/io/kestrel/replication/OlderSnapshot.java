@@ -1,10 +1,10 @@
 package io.kestrel.replication;
 
-import io.kestrel.replication.snapshot.SnapshotFiles;
 import io.kestrel.platform.Disk;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.replication.snapshot.Snapshot;
 import io.kestrel.replication.snapshot.SnapshotFile;
+import io.kestrel.replication.snapshot.SnapshotFiles;
 import java.io.IOException;
 
 /** Takes from a stopped node's snapshot what release 0.3.0 would not have written of its roll. */

@@ -76,7 +76,8 @@ class SnapshotsOfChangesTest {
             world.runUntil(() -> !host.isRunning(), 60 * World.SECONDS);
             host.start();
 
-            assertThat(snapshots.valid().index()).isGreaterThanOrEqualTo(before.valid().index());
+            assertThat(snapshots.valid().index())
+                    .isGreaterThanOrEqualTo(before.valid().index());
             requireRight(machine, snapshots.valid());
         }
         assertThat(log).noneMatch(line -> line.contains("damaged"));
@@ -188,7 +189,8 @@ class SnapshotsOfChangesTest {
 
     private Snapshot headAsOlderReleasesReadIt() throws IOException {
         try (Disk.File file = host.disk().root().open("snapshot")) {
-            return Optional.ofNullable(new Envelope<>(Snapshot.class).read(file, 8, 512)).orElseThrow();
+            return Optional.ofNullable(new Envelope<>(Snapshot.class).read(file, 8, 512))
+                    .orElseThrow();
         }
     }
 
@@ -241,7 +243,9 @@ class SnapshotsOfChangesTest {
             for (int write = 0; write < writes; write++) {
                 LongArray array = arrays.get(Math.max(0, random.nextInt(-5, 3)));
                 array.grow(array.length() + (random.nextInt(20) == 0 ? random.nextInt(12) : 0));
-                array.set(random.nextInt(4) == 0 ? array.length() - 1 : random.nextInt(array.length()), random.nextLong());
+                array.set(
+                        random.nextInt(4) == 0 ? array.length() - 1 : random.nextInt(array.length()),
+                        random.nextLong());
             }
         }
 

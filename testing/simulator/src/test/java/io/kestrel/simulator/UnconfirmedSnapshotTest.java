@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.World;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +88,8 @@ class UnconfirmedSnapshotTest {
     private void killTheOtherBeforeItsDigest() {
         scenario.exchange.traders().send(20);
         assertThat(scenario.world.runUntil(this::isUnconfirmed, World.SECONDS)).isTrue();
+        // Its digest may be on the way already.
+        scenario.world.network().cut(List.of(current.host()), List.of(leader.host()));
         current.host().crash();
         scenario.waitSeconds(2);
         assertThat(isUnconfirmed()).isTrue();

@@ -1,6 +1,5 @@
 package io.kestrel.replication.folder;
 
-import io.kestrel.replication.snapshot.Framer;
 import io.kestrel.platform.Disk;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.LogPiece;
@@ -8,6 +7,7 @@ import io.kestrel.replication.Image;
 import io.kestrel.replication.digest.Agreement;
 import io.kestrel.replication.digest.CheckEntry;
 import io.kestrel.replication.log.LogEntry;
+import io.kestrel.replication.snapshot.Framer;
 import io.kestrel.replication.snapshot.Snapshot;
 import io.kestrel.replication.snapshot.SnapshotFile;
 import java.io.IOException;

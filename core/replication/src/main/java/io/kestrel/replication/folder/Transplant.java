@@ -1,6 +1,5 @@
 package io.kestrel.replication.folder;
 
-import io.kestrel.replication.snapshot.SnapshotFiles;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Scratchpad;
 import io.kestrel.protocol.Lineage;
@@ -10,6 +9,7 @@ import io.kestrel.replication.log.Ballot;
 import io.kestrel.replication.log.Witness;
 import io.kestrel.replication.snapshot.Snapshot;
 import io.kestrel.replication.snapshot.SnapshotFile;
+import io.kestrel.replication.snapshot.SnapshotFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;

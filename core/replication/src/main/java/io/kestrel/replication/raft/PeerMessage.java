@@ -101,7 +101,12 @@ public sealed interface PeerMessage {
             implements Lesson {}
 
     @Tag(22)
-    record CommittedSnapshot(long term, long id, long index, long indexTerm, @Since(7) int pieceBytes) implements Lesson {}
+    record CommittedSnapshot(
+            long term,
+            long id,
+            long index,
+            long indexTerm,
+            @Since(7) int pieceBytes) implements Lesson {}
 
     record LogEnd(long term, long index) {
         boolean isBeyond(long otherTerm, long otherIndex) {
@@ -180,7 +185,9 @@ public sealed interface PeerMessage {
             long id,
             long index,
             long indexTerm,
-            @Since(7) long logAfterIndex, @Since(7) int pieceBytes) implements PeerMessage {}
+            @Since(7) long logAfterIndex,
+            @Since(7) int pieceBytes)
+            implements PeerMessage {}
 
     @Tag(8)
     record FetchSnapshot(long id, long offset) implements PeerMessage {}

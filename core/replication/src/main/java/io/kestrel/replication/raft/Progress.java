@@ -283,7 +283,9 @@ final class Progress {
                             leaderRound,
                             snapshot.id(),
                             snapshot.index(),
-                            snapshot.term(), log.baseIndex(), settings.pieceBytes()));
+                            snapshot.term(),
+                            log.baseIndex(),
+                            settings.pieceBytes()));
         } else {
             // Its stamp was made before it arrived, so this errs towards the past.
             send(

@@ -112,9 +112,7 @@ final class SnapshotFetch {
 
     private void ask() {
         for (;
-                link != null
-                        && !ended
-                        && askedBytes < writtenBytes + WINDOW_PIECES * first.pieceBytes();
+                link != null && !ended && askedBytes < writtenBytes + WINDOW_PIECES * first.pieceBytes();
                 askedBytes += first.pieceBytes()) {
             peers.reply(link, new PeerMessage.FetchSnapshot(id(), askedBytes));
         }

@@ -83,7 +83,11 @@ final class Tutor {
             peers.reply(
                     link,
                     new PeerMessage.CommittedSnapshot(
-                            history.term(), snapshot.id(), snapshot.index(), snapshot.term(), history.snapshots.pieceBytes()));
+                            history.term(),
+                            snapshot.id(),
+                            snapshot.index(),
+                            snapshot.term(),
+                            history.snapshots.pieceBytes()));
             return;
         }
         long index = commitIndex;

@@ -73,7 +73,8 @@ final class Chunk {
     }
 
     private static ByteBuffer withRoom(ByteBuffer old, int length) {
-        ByteBuffer room = old.capacity() < length ? ByteBuffer.allocate(BitUtil.findNextPositivePowerOfTwo(length)) : old;
+        ByteBuffer room =
+                old.capacity() < length ? ByteBuffer.allocate(BitUtil.findNextPositivePowerOfTwo(length)) : old;
         return room.clear().limit(length);
     }
 }

@@ -59,7 +59,8 @@ public final class Framer {
     private ByteBuffer frame(ByteBuffer bytes, int flags) {
         int length = bytes.remaining();
         if (chunk.capacity() < PREFIX_BYTES + length) {
-            chunk = ByteBuffer.allocate(PREFIX_BYTES + Math.max(length, Math.min(2 * length, SnapshotFile.CHUNK_BYTES)));
+            chunk = ByteBuffer.allocate(
+                    PREFIX_BYTES + Math.max(length, Math.min(2 * length, SnapshotFile.CHUNK_BYTES)));
         }
         chunk.clear().putInt(length | flags).putInt(0).put(bytes).flip();
         checksum = checksumAfter(checksum, chunk, PREFIX_BYTES, length, flags);

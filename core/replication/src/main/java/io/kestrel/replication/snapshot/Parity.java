@@ -26,7 +26,8 @@ final class Parity {
     /** One that further bytes can be added to, while this stays as it is. */
     Parity copy() {
         Parity copy = new Parity();
-        columns.forEach(column -> copy.columns.add(new UnsafeBuffer(column.byteArray().clone())));
+        columns.forEach(
+                column -> copy.columns.add(new UnsafeBuffer(column.byteArray().clone())));
         copy.checksums.addAll(checksums);
         copy.size = size;
         copy.lastInt = lastInt;

@@ -1,6 +1,5 @@
 package io.kestrel.replication.snapshot;
 
-import java.nio.file.NoSuchFileException;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Disk;
@@ -15,6 +14,7 @@ import io.kestrel.replication.log.ForeignDataException;
 import io.kestrel.replication.log.Membership;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -268,7 +268,7 @@ public final class Snapshots {
         }
 
         void next() {
-                        ByteBuffer chunk = spareChunks.isEmpty() ? ByteBuffer.allocate(pieceBytes()) : spareChunks.remove();
+            ByteBuffer chunk = spareChunks.isEmpty() ? ByteBuffer.allocate(pieceBytes()) : spareChunks.remove();
             boolean more = image.writeTo(chunk.clear());
             int length = chunk.position();
             int frontBytes = length - image.runBytes();
@@ -376,7 +376,9 @@ public final class Snapshots {
 
     private Piece readPiece(long id, long offset) throws IOException {
         try {
-            return files.holds(id) ? new Piece(Optional.of(files.read(id, offset, pieceBytes())), !files.hasFoundDamage()) : Piece.GONE;
+            return files.holds(id)
+                    ? new Piece(Optional.of(files.read(id, offset, pieceBytes())), !files.hasFoundDamage())
+                    : Piece.GONE;
         } catch (SnapshotFile.DamagedException e) {
             return Piece.PAST_MENDING;
         }
