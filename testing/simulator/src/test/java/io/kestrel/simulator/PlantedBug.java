@@ -121,6 +121,11 @@ enum PlantedBug {
             "if (parity != 0)",
             "if (false)",
             () -> new FlippedBitTest().aSnapshotDoesNotCopyAFlippedBit()),
+    CHANGES_ADDED_TO_ANOTHER_SNAPSHOT(
+            "replication/snapshot/SnapshotFiles",
+            "HexFormat.of().toHexDigits(firstChecksum)",
+            "0",
+            () -> new SnapshotsOfChangesTest().aCrashOrAPowerCutAtAnyWriteLeavesAWholeSnapshot()),
     SNAPSHOT_OF_A_STATE_THAT_IS_NOT_AGREED(
             "stream/apply/MachineAdapter",
             "if (held.isEmpty())",
