@@ -5,43 +5,44 @@ import io.kestrel.protocol.Addressees;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Generations;
-import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
-import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Source;
-import io.kestrel.stream.apply.Applied;
 import io.kestrel.stream.apply.MachineAdapter;
 import io.kestrel.stream.apply.Proposer;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** On a leader, copies its share of a results stream from the bus into the log. The inlet's tail is the cursor, committed with its effects. */
+/**
+ * On a leader, copies its share of a results stream from the bus into the log. The inlet's tail is the cursor, committed with its effects.
+ *
+ * <p>While the bus is late, the same results come from matching. The bus is still read, since trades and the trim wait
+ * for its word, and it takes over once it has the next result. See journal/bus-outage.md.
+ */
 public final class ResultIntake {
     private static final long RETRY_NS = 2_000_000;
     private static final long FAILED_RETRY_NS = 1_000_000_000;
     private static final long COMMIT_NS = 200_000_000;
-
-    private record Unsent(Excerpt excerpt, int windowBytes, long neededSequence) {}
 
     private final Platform platform;
     private final String stream;
     private final String receipts;
     private final int omsGroup;
     private final Writer picked = new Writer();
-    private final Source source;
+    private final Source bus;
+    private final MatchingSource matching;
     private final MachineAdapter adapter;
     private final Proposer proposer;
     private final RefillPace pace;
     private final ReceiptGate gate;
+    private final BusLag lag = new BusLag();
     private boolean leading;
     private @Nullable Reading reading;
     private long retryNs;
     private long nextCommitNs;
+    private long nextLookNs;
     private String trouble = "";
+    private boolean fromMatching;
 
     /** The group has been found to lack a result of its own after this ID. */
     private long lackingAfterId = -1;
@@ -49,11 +50,18 @@ public final class ResultIntake {
     private Position lastStart = Position.START;
 
     public ResultIntake(
-            Platform platform, String stream, int omsGroup, Source source, MachineAdapter adapter, Proposer proposer) {
+            Platform platform,
+            String stream,
+            int omsGroup,
+            Source bus,
+            MatchingSource matching,
+            MachineAdapter adapter,
+            Proposer proposer) {
         this.omsGroup = omsGroup;
         this.platform = platform;
         this.stream = stream;
-        this.source = source;
+        this.bus = bus;
+        this.matching = matching;
         this.adapter = adapter;
         this.proposer = proposer;
         this.receipts = Streams.receipts(Streams.source(stream), omsGroup);
@@ -64,8 +72,12 @@ public final class ResultIntake {
     public void lead(boolean nowLeading) {
         leading = nowLeading;
         trouble = "";
+        fromMatching = false;
         nextCommitNs = platform.nanoTime();
+        nextLookNs = nextCommitNs;
         restart(0);
+        lag.forget();
+        matching.lead(leading);
     }
 
     public String stream() {
@@ -73,7 +85,12 @@ public final class ResultIntake {
     }
 
     public boolean isInSight() {
-        return source.isInSight();
+        return bus.isInSight();
+    }
+
+    /** Whether the last results came from matching, because the bus was late. */
+    public boolean readsFromMatching() {
+        return fromMatching;
     }
 
     /** Why the stream cannot be read, or empty. */
@@ -90,15 +107,26 @@ public final class ResultIntake {
             }
             lastStart = tail;
             reading = new Reading(tail);
-            source.readAfter(reading.kept, reading);
+            bus.readAfter(tail, reading.fromBus);
         }
         if (leading && nowNs - nextCommitNs >= 0) {
             nextCommitNs = nowNs + COMMIT_NS;
-            long appliedId = adapter.inlet(stream).tail().id();
-            source.commit(source.isEarly() ? Math.min(appliedId, heldId()) : appliedId);
+            // The bus would trim what this group has from matching, and has yet to pass over there.
+            long readId = Math.min(adapter.inlet(stream).tail().id(), reading == null ? Long.MAX_VALUE : reading.busId);
+            bus.commit(bus.isEarly() ? Math.min(readId, heldId()) : readId);
             pace.noteReceipts(adapter.inlet(receipts).tail().id(), nowNs);
         }
-        source.poll(nowNs);
+        if (reading != null && nowNs - nextLookNs >= 0) {
+            nextLookNs = nowNs + BusLag.LOOK_NS;
+            reading.chooseSource();
+        }
+        bus.poll(nowNs);
+        matching.poll(nowNs);
+    }
+
+    /** Call it whenever the machine is at rest. */
+    public void lookAtMachine() {
+        matching.lookAtMachine();
     }
 
     public void onReceiptsProposed(String name, long lastSequence) {
@@ -110,7 +138,7 @@ public final class ResultIntake {
     /** Proposes what has been read, as far as the receipts and the pace allow. */
     public void flush() {
         if (reading != null) {
-            reading.proposeUnsent();
+            reading.queue.flush();
         }
     }
 
@@ -119,140 +147,168 @@ public final class ResultIntake {
      * while the reading that brought it goes on.
      */
     public long heldId() {
-        return reading != null && source.isInSight() ? reading.heldId : 0;
+        return reading != null && bus.isInSight() ? reading.heldId : 0;
     }
 
     private void restart(long waitNs) {
         if (reading != null) {
-            source.release();
+            bus.release();
+            matching.release();
         }
         reading = null;
         gate.forget();
         retryNs = platform.nanoTime() + waitNs;
     }
 
-    private final class Reading implements Source.Sink {
-        /** The source's window bounds it. */
-        private final Deque<Unsent> unsent = new ArrayDeque<>();
+    private void fail(String cause) {
+        alarm(cause);
+        restart(FAILED_RETRY_NS);
+    }
 
-        private boolean refused;
-        private boolean incomplete;
+    private void alarm(String cause) {
+        if (!cause.equals(trouble)) {
+            platform.log("ALARM: cannot read " + stream + ": " + cause);
+        }
+        trouble = cause;
+    }
 
-        /** An empty excerpt counts too. */
-        private int unappliedBytes;
+    private void noteSource(boolean isMatching, Position after) {
+        if (fromMatching != isMatching) {
+            fromMatching = isMatching;
+            platform.log("reading " + stream + " after " + after.id()
+                    + (isMatching ? " from matching, because the bus is late" : " from the bus again"));
+        }
+    }
 
+    /** Takes each excerpt from whichever source has the one that follows. */
+    private final class Reading implements ResultQueue.Listener, MatchingSource.Sink {
+        private final ResultQueue queue;
+        private FromBus fromBus = new FromBus();
         private long heldId;
 
-        /** Where the next excerpt must start. */
-        private Position kept;
-
-        /** While it looks beyond a gap for proof that the gap had nothing for this group. */
-        private boolean crossing;
+        /** How far the bus has been read. */
+        private long busId;
 
         Reading(Position after) {
-            kept = after;
+            queue = new ResultQueue(platform, stream, after, proposer, gate, pace, this);
+            busId = after.id();
         }
 
-        /**
-         * The excerpt that ends a crossing spans the gap. The machine follows the chain of this group's results in it, and
-         * refuses it if one is missing. A result that names no group shows as much for all but the first group.
-         */
-        @Override
-        public void onBlock(Block block) {
-            Excerpt excerpt = Excerpt.of(block, omsGroup, picked);
-            if (crossing
-                    && excerpt.lastPickedId() == 0
-                    && Addressees.areIn(block.messages().getByte(1))) {
-                source.credit(block.messages().capacity());
-                return;
+        void chooseSource() {
+            lag.look(matching.endId(), busId, queue.hasRoom());
+            matching.askForEnd();
+            if (!lag.isLate()) {
+                matching.release();
+            } else if (queue.hasRoom()) {
+                matching.readAfter(queue.end().id(), this);
             }
-            keep(crossing ? kept : excerpt.after(), excerpt, block.messages().capacity());
-            crossing = false;
-            proposeUnsent();
         }
 
-        /** A group that was added after a repair has the repair's gap before its first result. */
         @Override
-        public void onGap(String cause, Position end) {
-            if (lackingAfterId == kept.id() || Generations.of(end.id()) != Generations.of(kept.id())) {
-                onFailure(cause);
+        public void onExcerpt(Excerpt excerpt, ResultQueue.Sender sender) {
+            if (excerpt.after().equals(queue.end())) {
+                noteSource(true, excerpt.after());
+                queue.add(excerpt, excerpt.windowBytes(), sender);
             } else {
-                alarm(cause);
-                crossing = true;
-                source.readAfter(end, this);
+                matching.release();
             }
         }
 
         @Override
-        public void onExcerpt(Excerpt excerpt) {
-            keep(excerpt.after(), excerpt, excerpt.windowBytes());
-        }
-
-        @Override
-        public void onHeld(long lastId) {
-            heldId = lastId;
-        }
-
-        void proposeUnsent() {
-            while (!unsent.isEmpty()
-                    && gate.lets(unsent.getFirst().neededSequence)
-                    && pace.hasRoom(unappliedBytes, platform.nanoTime())) {
-                Unsent next = unsent.removeFirst();
-                pace.onPassed(next.excerpt, platform.nanoTime());
-                propose(next.excerpt, next.windowBytes);
-            }
-        }
-
-        private void keep(Position after, Excerpt read, int windowBytes) {
-            kept = read.last();
-            DirectBuffer copy = Writer.copyOf(read.messages());
-            unsent.addLast(new Unsent(
-                    new Excerpt(after, read.last(), read.lastPickedId(), read.checksum(), copy),
-                    windowBytes,
-                    gate.neededBy(read)));
-        }
-
-        private void propose(Excerpt excerpt, int bytes) {
-            if (refused) {
-                return;
-            }
-            int excerptBytes = excerpt.windowBytes();
-            unappliedBytes += excerptBytes;
-            long lastId = excerpt.last().id();
-            proposer.propose(
-                    new LogCommand.Intake(stream, excerpt), applied -> onApplied(applied, lastId, excerptBytes, bytes));
-        }
-
-        /** After a refusal the blocks already in the log must drain, or they could move the tail under a new reading. */
-        private void onApplied(Applied applied, long lastId, int excerptBytes, int bytes) {
-            if (applied.refusal() == null) {
-                proposer.time(stream, lastId);
-            }
-            unappliedBytes -= excerptBytes;
-            refused |= applied.refusal() != null;
-            incomplete |= applied.refusal() == NodeMessage.Refusal.INCOMPLETE;
-            if (this.equals(reading) && !refused) {
-                trouble = crossing ? trouble : "";
-                source.credit(bytes);
-            } else if (this.equals(reading) && unappliedBytes == 0 && incomplete) {
+        public void onBroken(boolean incomplete) {
+            if (this.equals(reading) && incomplete) {
                 lackingAfterId = adapter.inlet(stream).tail().id();
-                onFailure("a result for this group is missing after ID " + lackingAfterId);
-            } else if (this.equals(reading) && unappliedBytes == 0) {
+                fail("a result for this group is missing after ID " + lackingAfterId);
+            } else if (this.equals(reading)) {
                 restart(RETRY_NS);
             }
         }
 
-        @Override
-        public void onFailure(String cause) {
-            alarm(cause);
-            restart(FAILED_RETRY_NS);
-        }
+        /** One call of {@link Source#readAfter}, or two across a gap. */
+        private final class FromBus implements Source.Sink, ResultQueue.Sender {
+            /** While it looks beyond a gap for proof that the gap had nothing for this group: where that began. */
+            private @Nullable Position crossingFrom;
 
-        private void alarm(String cause) {
-            if (!cause.equals(trouble)) {
-                platform.log("ALARM: cannot read " + stream + ": " + cause);
+            /**
+             * The excerpt that ends a crossing spans the gap. The machine follows the chain of this group's results in it, and
+             * refuses it if one is missing. A result that names no group shows as much for all but the first group.
+             */
+            @Override
+            public void onBlock(Block block) {
+                Excerpt excerpt = Excerpt.of(block, omsGroup, picked);
+                Position after = crossingFrom != null ? crossingFrom : excerpt.after();
+                if (crossingFrom != null
+                        && excerpt.lastPickedId() == 0
+                        && Addressees.areIn(block.messages().getByte(1))) {
+                    bus.credit(block.messages().capacity());
+                    return;
+                }
+                crossingFrom = null;
+                take(after, excerpt, block.messages().capacity());
+                queue.flush();
             }
-            trouble = cause;
+
+            /** A group that was added after a repair has the repair's gap before its first result. */
+            @Override
+            public void onGap(String cause, Position end) {
+                Position from = queue.end();
+                if (end.id() <= from.id()) {
+                    readOnAtTheEnd();
+                } else if (lackingAfterId == from.id() || Generations.of(end.id()) != Generations.of(from.id())) {
+                    fail(cause);
+                } else {
+                    alarm(cause);
+                    crossingFrom = from;
+                    bus.readAfter(end, this);
+                }
+            }
+
+            @Override
+            public void onExcerpt(Excerpt excerpt) {
+                take(excerpt.after(), excerpt, excerpt.windowBytes());
+            }
+
+            @Override
+            public void onHeld(long lastId) {
+                heldId = lastId;
+            }
+
+            @Override
+            public void onFailure(String cause) {
+                fail(cause);
+            }
+
+            @Override
+            public void onApplied(int windowBytes) {
+                if (Reading.this.equals(reading) && this.equals(fromBus)) {
+                    trouble = crossingFrom != null ? trouble : "";
+                    bus.credit(windowBytes);
+                }
+            }
+
+            private void take(Position after, Excerpt excerpt, int windowBytes) {
+                if (excerpt.last().id() <= queue.end().id()) {
+                    busId = excerpt.last().id();
+                    bus.credit(windowBytes);
+                    return;
+                }
+                lag.onOvertaken();
+                matching.release();
+                if (after.equals(queue.end())) {
+                    noteSource(false, after);
+                    busId = excerpt.last().id();
+                    queue.add(excerpt, windowBytes, this);
+                } else {
+                    readOnAtTheEnd();
+                }
+            }
+
+            /** An excerpt cannot be cut, since it lacks the other groups' results that its checksums cover. */
+            private void readOnAtTheEnd() {
+                fromBus = new FromBus();
+                busId = queue.end().id();
+                bus.readAfter(queue.end(), fromBus);
+            }
         }
     }
 }

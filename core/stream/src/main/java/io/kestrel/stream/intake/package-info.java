@@ -1,4 +1,4 @@
-/** Copies results from the bus into order management's log. */
+/** Copies results from the bus, or from matching while the bus is late, into order management's log. */
 @NullMarked
 package io.kestrel.stream.intake;
 

@@ -48,7 +48,8 @@ public final class Feeds {
         });
     }
 
-    public void onSubscribe(CallerSession session, NodeMessage.SubscribeFor request, ResultRelay relay) {
+    /** Only the bus has a relay. */
+    public void onSubscribe(CallerSession session, NodeMessage.SubscribeFor request, @Nullable ResultRelay relay) {
         open(session, request.whole(), buffer -> add(session, new Feed(request, buffer, relay, session::send)));
     }
 

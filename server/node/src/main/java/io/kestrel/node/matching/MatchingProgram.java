@@ -6,9 +6,11 @@ import io.kestrel.node.common.Program;
 import io.kestrel.node.common.Upkeep;
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.routes.Route;
+import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.buffer.MessageBuffer;
+import io.kestrel.stream.intake.Origin;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -48,12 +50,27 @@ public final class MatchingProgram implements Program {
             silences.onHeard(session, append.stream());
         } else if (message instanceof NodeMessage.Fence fence) {
             silences.onHeard(session, fence.stream());
+        } else if (message instanceof NodeMessage.SubscribeFor subscribe) {
+            serveResults(session, subscribe);
+            return true;
         } else if (message instanceof NodeMessage.GoOnFrom given && concernsOnlyThisGroup(given)) {
             Runnable done = () -> session.send(new NodeMessage.Reply(given.call(), Upkeep.NOTHING));
             node.preparation().goOnFrom(session.link.identity(), given, done);
             return true;
         }
         return false;
+    }
+
+    /** For order management while the bus is late. The subscription ends with the lead, so its origin stays true. */
+    private void serveResults(CallerSession session, NodeMessage.SubscribeFor subscribe) {
+        Epoch epoch = node.routes().epoch();
+        if (epoch == null) {
+            session.send(new NodeMessage.Rejected(subscribe.subscription(), "only the leader serves results this way"));
+            return;
+        }
+        Origin origin = new Origin(epoch, node.proposer().lineage().brief());
+        session.send(new NodeMessage.Reply(subscribe.subscription(), Origin.CODEC.encode(origin)));
+        node.feeds().onSubscribe(session, subscribe, null);
     }
 
     private boolean concernsOnlyThisGroup(NodeMessage.GoOnFrom given) {

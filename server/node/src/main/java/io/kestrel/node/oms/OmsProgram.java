@@ -176,6 +176,9 @@ public final class OmsProgram implements Program {
             closings.logGuess(machine());
             input.poll(machine(), nowNs);
             early.lookAt(machine());
+            for (int i = 0; i < intakes.size(); i++) {
+                intakes.get(i).lookAtMachine();
+            }
         }
     }
 

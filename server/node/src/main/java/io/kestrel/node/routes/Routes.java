@@ -5,12 +5,14 @@ import io.kestrel.platform.Platform;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Streams;
+import io.kestrel.protocol.routing.GroupLink;
 import io.kestrel.stream.BusAccess;
 import io.kestrel.stream.SendersTime;
 import io.kestrel.stream.apply.MachineAdapter;
 import io.kestrel.stream.apply.Proposer;
 import io.kestrel.stream.buffer.Buffers;
 import io.kestrel.stream.buffer.MessageBuffer;
+import io.kestrel.stream.intake.MatchingSource;
 import io.kestrel.stream.intake.ResultIntake;
 import io.kestrel.stream.publish.Publisher;
 import java.util.ArrayList;
@@ -77,8 +79,16 @@ public final class Routes {
 
     /** Starts copying a group's share of a results stream from the bus into its log. */
     public ResultIntake read(String results, String ownGroup) {
+        int omsGroup = Streams.source(ownGroup);
+        String sender = "matching-" + Streams.source(results);
+        MatchingSource matching = new MatchingSource(
+                listener -> new GroupLink(platform, config().members(sender), groups.key(), listener),
+                results,
+                omsGroup,
+                config().generation(),
+                adapter);
         ResultIntake intake = new ResultIntake(
-                platform, results, Streams.source(ownGroup), bus.source(results, ownGroup), adapter, proposer);
+                platform, results, omsGroup, bus.source(results, ownGroup), matching, adapter, proposer);
         intake.lead(epoch != null);
         intakes.add(intake);
         return intake;
@@ -125,6 +135,11 @@ public final class Routes {
         epoch = newEpoch;
         routes.forEach(route -> route.lead(epoch, platform.nanoTime()));
         intakes.forEach(intake -> intake.lead(epoch != null));
+    }
+
+    /** What this node publishes under, or null unless it leads. */
+    public @Nullable Epoch epoch() {
+        return epoch;
     }
 
     /** Followers poll too, to keep their standby links open. Returns whether work is left. */
