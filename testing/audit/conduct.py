@@ -51,14 +51,12 @@ def amend_keeps_its_total(checks):
 
 def amend_freezes_what_it_lacks(checks):
     """7  An amended order's lots are held at the highest price that could fill them"""
-    if checks.record.kafka and not checks.record.holds:
-        return "not tried, since it needs the built-in bus to be away"
-    require(checks.record.holds, "no order was amended without a bus")
+    require(checks.record.holds, "no order was amended while matching was away")
     for hold in checks.record.holds:
         ticks = sum(max(price for price, total in hold.versions if lot < total)
                     for lot in range(max(total for _, total in hold.versions)))
         require(hold.frozen == ticks * LISTINGS[hold.instrument].quote_units, f"not {ticks} ticks x lots", hold)
-    return f"{len(checks.record.holds)} balances, during and after an outage of the bus"
+    return f"{len(checks.record.holds)} balances, during and after an outage of matching"
 
 
 def cancel_all_takes_everything(checks):

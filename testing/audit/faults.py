@@ -41,6 +41,7 @@ class Faults:
             *(partial(self.silence_leader, group) for group in groups if cuts),
             self.disconnect,
             self.cancel_all_twice,
+            self.amend_without_results,
             self.flood,
             partial(self.old_disk, dealt[1]),
             partial(self.rollback, "matching-1"),
@@ -207,16 +208,19 @@ class Faults:
     def cancel_all_twice(self):
         group = self.record.layout.names("matching")[-1]
         self._announce(f"freeze the followers of {group}, and send cancel_all behind an earlier cancel")
+        self.probes.cancel_all_twice(partial(self._without_a_majority, group))
 
-        @contextmanager
-        def without_a_majority():
-            followers = self._followers(group)
-            self.cluster.freeze(followers)
-            yield
-            self.cluster.thaw(followers)
-            self.await_health()
+    def amend_without_results(self):
+        self._announce("freeze the followers of a matching group, and amend an order twice")
+        self.probes.amend_without_results(self._without_a_majority)
 
-        self.probes.cancel_all_twice(without_a_majority)
+    @contextmanager
+    def _without_a_majority(self, group):
+        followers = self._followers(group)
+        self.cluster.freeze(followers)
+        yield
+        self.cluster.thaw(followers)
+        self.await_health()
 
     def revoke(self):
         self._announce("revoke a trader's keys, and kill -9 the leader of its group at once")
@@ -245,11 +249,11 @@ class Faults:
         self.days.print_again(self.record.days[-1])
 
     def kill_bus(self):
-        self._announce("kill -9 the whole bus for over 2 s, and amend an order meanwhile")
+        self._announce("kill -9 the whole bus for over 2 s, and cancel orders meanwhile")
         self.cluster.kill(self.cluster.members("bus-1"))
-        with self.probes.amend_without_results():
-            time.sleep(2)
-            self.cluster.start(self.cluster.members("bus-1"))
+        self.probes.cancel_without_the_bus()
+        time.sleep(2)
+        self.cluster.start(self.cluster.members("bus-1"))
 
     def freeze_kafka(self, brokers):
         self._announce("freeze every Kafka broker for 3 s, and kill -9 the leader of matching-1 meanwhile")

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import fix
 import websocket
-from cluster import Stuck
+from cluster import Stuck, wait_for
 from record import Clearing, Greed, Hold, Request
 from venue import EVERY, PROBED
 from visitor import FixVisitor, Visitor
@@ -95,20 +95,26 @@ class Probes:
                     attempts.append((when, port, told))
         return attempts
 
-    @contextmanager
-    def amend_without_results(self):
-        """Starts while the bus is away, so that order management cannot know which version of the order stands."""
+    def amend_without_results(self, without_matching):
+        """While matching cannot commit, order management cannot know which version of the order stands."""
         instrument, versions = PROBED[0], [(100, 10), (50, 20), (80, 15)]
         with closing(self._visit(self._key(LEAVER))) as visitor:
             orders = visitor.ask([visitor.number("new", instrument, buy=True, price=100, quantity=10)])
-            for count, (price, total) in enumerate(versions[1:], 2):
-                visitor.ask([visitor.number("amend", instrument, price=price, quantity=total, target=orders[0])])
-                self.record.holds.append(Hold(instrument, versions[:count], self._frozen(LEAVER)))
-            yield
+            with without_matching(f"matching-{self.record.layout.group_of(instrument)}"):
+                for count, (price, total) in enumerate(versions[1:], 2):
+                    before = self._frozen(LEAVER)
+                    visitor.send_requests(
+                        [visitor.number("amend", instrument, price=price, quantity=total, target=orders[0])])
+                    wait_for("the amend to freeze more", lambda before=before: self._frozen(LEAVER) != before)
+                    self.record.holds.append(Hold(instrument, versions[:count], self._frozen(LEAVER)))
             self._await_reports(visitor, "amended", len(versions) - 1)
             self.record.holds.append(Hold(instrument, versions[-1:], self._frozen(LEAVER)))
             visitor.ask([visitor.number("cancel_all", EVERY)])
         self._await_clearing("cancel_all", LEAVER, orders)
+
+    def cancel_without_the_bus(self):
+        with self._resting("cancel_all without a bus", self._key(LEAVER), False) as (visitor, _):
+            visitor.ask([visitor.number("cancel_all", EVERY)])
 
     def flood(self):
         key = self._key(GREEDY)

@@ -468,6 +468,27 @@ class FixSessionTest {
         assertAre(firm.read("8"), expected);
     }
 
+    @Test
+    void aReplaceAndACancelKeepTheirClOrdIdsThoughTheirResultsAreTooLateToNameThem() throws Exception {
+        firm.logOn(RESET).buy("11=a").answer(ACCEPTED);
+        firm.send("G", REPLACE + "11=b 41=a").send("F", "11=c 41=b 55=I1 54=1").read("");
+        for (long request = 2; request <= 3; request++) {
+            Report accepted = reportOf(ACCEPTED, ++firm.lastRequest, 0);
+            accepted.sequence = 10 + request;
+            firm.report(accepted);
+        }
+        firm.read("");
+
+        Report amended = reportOf(Report.Kind.AMENDED, 1, 0);
+        amended.sequence = 12;
+        firm.report(amended);
+        Report cancelled = reportOf(Report.Kind.CANCELLED, 1, 0);
+        cancelled.sequence = 13;
+        firm.report(cancelled);
+
+        assertAre(firm.read("8"), "150=5 11=b 41=a", "150=4 11=c 41=b");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "40=3 99=9, 40=4 99=9 59=1 44=2 38=1",

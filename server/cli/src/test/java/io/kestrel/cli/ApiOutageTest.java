@@ -74,8 +74,9 @@ class ApiOutageTest {
             trigger.buy(3, 100, 1);
             awaitAnswerWith(api, "orders", "\"orders\":[]");
             awaitAnswerWith(api, "transfers", "\"more\":false");
-            // It has only the results of I3.
+            // Only these have the results of I3.
             test.process("bus-3-a").kill();
+            test.process("matching-3-a").kill();
             test.ok("start oms-2-a");
             test.leaderOf("oms-2");
 

@@ -12,6 +12,8 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -26,24 +28,30 @@ class FixMeaningTest extends SharedVenue {
             String order = "55=I1 54=1 40=2 38=10 ";
             fix.send("D", order + "11=a 44=100");
             fix.expect("150=0");
-            for (Member node : venue.cluster.config().members("bus-1")) {
-                venue.cluster.process(node.name()).kill();
-                venue.cluster.process(node.name()).awaitExit();
+            List<Member> matching = venue.cluster.config().members("matching-1");
+            for (Member node : matching) {
+                venue.cluster.process(node.name()).pause();
             }
             try {
-                seller.sell(1, 100, 4, TimeInForce.IOC).get();
+                var unused = seller.sell(1, 100, 4, TimeInForce.IOC);
+                awaitRequests(2, 1);
                 fix.send("G", order + "11=b 41=a 44=101");
-                assertThat(Await.until(
-                                TestCluster.PATIENCE, () -> venue.orders(1).lastRequest() == 2))
-                        .isTrue();
+                awaitRequests(1, 2);
             } finally {
-                venue.cluster.up();
+                for (Member node : matching) {
+                    venue.cluster.process(node.name()).resume();
+                }
             }
             fix.expect("150=F 11=a 14=4 151=6");
             fix.expect("150=5 39=1 11=b 41=a 37=1-1 38=10 44=101 14=4 151=6 6=100");
             seller.sell(1, 100, 50, TimeInForce.IOC).get();
             fix.expect("150=F 39=2 11=b 38=10 32=6 14=10 6=100.6");
         }
+    }
+
+    private void awaitRequests(int account, long count) throws IOException {
+        assertThat(Await.until(TestCluster.PATIENCE, () -> venue.orders(account).lastRequest() == count))
+                .isTrue();
     }
 
     @Test

@@ -37,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
@@ -273,14 +274,8 @@ class KafkaClusterTest {
 
     @Test
     void aGroupGetsPastAGapOnlyIfNoneOfItsResultsWasInIt(@TempDir Path folder) throws IOException {
-        try (var test = new TestCluster(folder.resolve("cluster"))
-                        .up("--replicas 1 --oms-groups 2 --kafka " + kafka.bootstrap());
-                Cluster cluster = test.open()) {
-            test.ok("add-accounts --from 21 --to 21 --oms-group 1");
-            test.ok("add-accounts --from 22 --to 22 --oms-group 2");
-            test.ok("deposit --account 21 --asset 0 --amount 1000 --id cash");
-            test.ok("deposit --account 22 --asset 1 --amount 1000 --id stock");
-
+        try (var test = new TestCluster(folder.resolve("cluster"));
+                Cluster cluster = upWithATraderInEachOfTwoGroups(test)) {
             // Results that name no group.
             loseResultsUnseenByTheSecondGroup(test, () -> buyNothing(cluster));
             test.awaitStatus("the group to pass the gap", status -> hasRead(status, "oms-2", 2));
@@ -307,6 +302,61 @@ class KafkaClusterTest {
                     .isTrue();
             assertThat(test.ok("balances --account 22")).anyMatch(row -> row.startsWith("22,0,10,0"));
         }
+    }
+
+    @Test
+    void resultsThatKafkaLacksOrCannotServeComeFromMatching(@TempDir Path folder) throws IOException {
+        try (var test = new TestCluster(folder.resolve("cluster"));
+                Cluster cluster = upWithATraderInEachOfTwoGroups(test)) {
+            List.of(10, 11, 12).forEach(price -> sell(cluster, price));
+            test.ok("stop oms-2-a");
+            buy(cluster, 10);
+            buyNothing(cluster);
+            lastResultOnceRead(test, 3);
+            deleteAllButTheLastResult(cluster);
+            test.ok("start oms-2-a");
+            awaitCash(test, 10);
+
+            IntStream.range(0, 3).forEach(kafka::kill);
+            buy(cluster, 11);
+            awaitCash(test, 21);
+            test.process("matching-1-a").kill();
+            test.process("matching-1-a").awaitExit();
+            test.ok("start matching-1-a");
+            buy(cluster, 12);
+            awaitCash(test, 33);
+
+            for (int broker = 0; broker < 3; broker++) {
+                kafka.start(broker);
+            }
+            kafka.awaitBrokers();
+            test.awaitStatus("the cursor on Kafka", status -> hasRead(status, "oms-2", 5));
+            test.awaitStatus(
+                    "the trades' way to the ledgers",
+                    status -> status.stream("trades-1").orElseThrow().consumedId() == 3);
+            buyNothing(cluster);
+            test.awaitStatus("the alarm to end", status -> !status.node("oms-2-a").summary().contains(RESULTS));
+        }
+    }
+
+    private static void awaitCash(TestCluster test, long cash) throws IOException {
+        assertThat(Await.until(
+                        TestCluster.PATIENCE,
+                        () -> test.ok("balances --account 22").stream()
+                                .anyMatch(row -> row.startsWith("22,0," + cash + ",0"))))
+                .isTrue();
+    }
+
+    private Cluster upWithATraderInEachOfTwoGroups(TestCluster test) throws IOException {
+        Cluster.create(test.dir(), layout(test.port()).replicas(1).omsGroups(2)).close();
+        Path file = Cluster.fileIn(test.dir());
+        Files.writeString(file, Files.readString(file).replace("trim_margin_ms = 120000", "trim_margin_ms = 100"));
+        test.ok("up");
+        test.ok("add-accounts --from 21 --to 21 --oms-group 1");
+        test.ok("add-accounts --from 22 --to 22 --oms-group 2");
+        test.ok("deposit --account 21 --asset 0 --amount 1000 --id cash");
+        test.ok("deposit --account 22 --asset 1 --amount 1000 --id stock");
+        return test.open();
     }
 
     @Test
@@ -538,9 +588,19 @@ class KafkaClusterTest {
         test.ok("stop oms-2-a");
         long beforeId = lastResultOnceRead(test, 0);
         trading.run();
-        lastResultOnceRead(test, beforeId + 2);
-        try (Cluster cluster = test.open();
-                var admin = kafka.admin()) {
+        long lostId = lastResultOnceRead(test, beforeId + 2) - 1;
+        try (Cluster cluster = test.open()) {
+            // Matching must lose them too.
+            cluster.bus().call(new BusCall.Commit(RESULTS, "oms-2", lostId), TestCluster.PATIENCE);
+            test.awaitStatus(
+                    "the trim", status -> status.stream(RESULTS).orElseThrow().trimmedId() == lostId);
+            deleteAllButTheLastResult(cluster);
+        }
+        test.ok("start oms-2-a");
+    }
+
+    private void deleteAllButTheLastResult(Cluster cluster) {
+        try (var admin = kafka.admin()) {
             var topic = new TopicPartition("kestrel." + cluster.config().id() + "." + RESULTS, 0);
             long lastOffset = StockConsumer.lastOffset(kafka.bootstrap(), topic);
             admin.deleteRecords(Map.of(topic, RecordsToDelete.beforeOffset(lastOffset)))
@@ -549,7 +609,6 @@ class KafkaClusterTest {
                     .toCompletableFuture()
                     .join();
         }
-        test.ok("start oms-2-a");
     }
 
     private static long lastResultOnceRead(TestCluster test, long leastId) throws IOException {

@@ -68,6 +68,7 @@ class TraceTest {
                     1,
                     5,
                     "results-1 ID 4: order 5 of account 1 buys 1 at 7 against order 1 of account 2",
+                    "applied by oms-1, but not yet on the bus",
                     "Held up: a result in results-1 is not on the bus: ");
             local.ok("start bus-1-a");
             await(cluster, 1, 5, "applied by oms-1", "trades-1 ID 4:", "posted by the ledger", CLEAR);

@@ -9,6 +9,7 @@ import io.kestrel.simulator.exchange.Greedy;
 import io.kestrel.simulator.exchange.Halts;
 import io.kestrel.simulator.exchange.Tariffs;
 import io.kestrel.simulator.exchange.Watchers;
+import io.kestrel.simulator.fault.BusOutage;
 import io.kestrel.simulator.fault.LoneFault;
 import io.kestrel.simulator.fault.LostGroup;
 import io.kestrel.simulator.fault.Nemesis;
@@ -78,6 +79,10 @@ public final class Simulation {
         return seed > LAST_PLAIN_SEED && seed % 15 == 7;
     }
 
+    private static boolean losesBus(long seed) {
+        return seed % 7 == 2;
+    }
+
     static boolean halts(long seed) {
         return seed > LAST_PLAIN_SEED && seed % 4 == 3;
     }
@@ -104,7 +109,8 @@ public final class Simulation {
         Optional<Watchers> watchers =
                 seed > LAST_UNWATCHED_SEED ? Optional.of(new Watchers(exchange)) : Optional.empty();
         // Streams with small budgets refuse orders by themselves.
-        if (exchange.shape().tuning().streamBudgetBytes() > 1 << 20 && world.chance(0.15)) {
+        boolean hasAmpleBudget = exchange.shape().tuning().streamBudgetBytes() > 1 << 20;
+        if (hasAmpleBudget && world.chance(0.15)) {
             exchange.trade(20);
             world.pick(List.of(LoneFault.values()))
                     .play(exchange, world.pick(exchange.groups()).name(), world.pick(List.of(LoneFault.Way.values())));
@@ -146,6 +152,10 @@ public final class Simulation {
         greedy.ifPresent(Greedy::leave);
         if (losesGroup) {
             LostGroup.play(exchange);
+        }
+        if (losesBus(seed) && hasAmpleBudget) {
+            exchange.drainAndAudit();
+            world.pick(List.of(BusOutage.values())).play(exchange);
         }
         exchange.drainAndAudit();
         watchers.ifPresent(Watchers::awaitAll);

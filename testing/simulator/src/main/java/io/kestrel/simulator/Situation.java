@@ -25,6 +25,8 @@ public enum Situation {
     CANCEL_ONLY("is refused: cancel_only"),
     OVERLOADED("is refused: overloaded"),
     EXPIRED_REPORTS("gets a snapshot for expired reports"),
+    RESULTS_FROM_MATCHING("because the bus is late"),
+    RESULTS_FROM_THE_BUS_AGAIN("from the bus again"),
     STALE_TERM_REFUSAL,
     TRIMMED_RANGE_REFUSAL,
     REFILL_FROM_DISK,

@@ -3,6 +3,7 @@ package io.kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Trade;
 import io.kestrel.simulator.exchange.ExchangeSize;
 import io.kestrel.simulator.exchange.SettlingConsumer;
 import io.kestrel.simulator.exchange.SimReplica;
@@ -17,7 +18,7 @@ class IsolationTest {
     private static final long BUDGET_BYTES = 8 << 10;
 
     @ParameterizedTest
-    @ValueSource(strings = {"oms-2", "matching-2", "bus-2"})
+    @ValueSource(strings = {"oms-2", "matching-2"})
     void theOthersTradeOnWhileAGroupIsDead(String group) {
         Scenario scenario = twoOfEach(ExchangeSize.of(3));
         scenario.group(group).hosts().forEach(SimHost::crash);
@@ -25,11 +26,40 @@ class IsolationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"oms-2", "matching-2", "bus-2"})
+    @ValueSource(strings = {"oms-2", "matching-2"})
     void theOthersTradeOnWhileAGroupIsFrozen(String group) {
         Scenario scenario = twoOfEach(ExchangeSize.of(3));
         scenario.group(group).hosts().forEach(SimHost::pause);
         assertThatTheFirstGroupsTrade(scenario);
+    }
+
+    /** A trades stream is in the order of settlement, so the first trade that waits for its result holds up the later ones. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostBusGroupDelaysOnlyItsStreamsAndTheTradesBehindItsResults(boolean frozen) {
+        Scenario scenario = twoOfEach(ExchangeSize.of(3));
+        scenario.group("bus-2").hosts().forEach(frozen ? SimHost::pause : SimHost::crash);
+        SettlingConsumer settlement = scenario.exchange.settlement();
+        long heldId = settlement.committedId("results-2");
+
+        for (int round = 0; round < 5; round++) {
+            long readId = settlement.committedId("results-1");
+            tradeAndRest(scenario);
+            assertThat(scenario.exchange.hasSettledEveryResult()).isTrue();
+            assertThat(settlement.committedId("results-1"))
+                    .isGreaterThan(readId)
+                    .isEqualTo(scenario.output(scenario.awaitLeader("matching-1"), "results-1")
+                            .last()
+                            .id());
+        }
+
+        scenario.exchange.auditWithoutTheBus();
+        assertThat(settlement.committedId("trades-1"))
+                .isEqualTo(scenario.exchange.wiretap().stream("trades-1").decode(in -> new Trade().read(in)).stream()
+                        .takeWhile(trade -> trade.matchingGroup == 1 || trade.resultId <= heldId)
+                        .count());
+        assertThat(scenario.exchange.traders().pressureRefusals()).isZero();
+        scenario.healAndAudit();
     }
 
     @Test
@@ -65,17 +95,21 @@ class IsolationTest {
         return new Scenario(new ExchangeSize(3, 2, 2, 2, one.tuning()));
     }
 
+    private static void tradeAndRest(Scenario scenario) {
+            for (int burst = 0; burst < 100; burst++) {
+                scenario.exchange.traders().send(3);
+                scenario.world.runFor(10 * World.MILLIS);
+            }
+            scenario.waitSeconds(1);
+    }
+
     /** Ten seconds are longer than every timeout, so nothing is merely waiting to give up. */
     private static void assertThatTheFirstGroupsTrade(Scenario scenario) {
         SettlingConsumer settlement = scenario.exchange.settlement();
         SimReplica oms = scenario.awaitLeader("oms-1");
         for (int round = 0; round < 5; round++) {
             long settledId = settlement.committedId("trades-1");
-            for (int burst = 0; burst < 100; burst++) {
-                scenario.exchange.traders().send(3);
-                scenario.world.runFor(10 * World.MILLIS);
-            }
-            scenario.waitSeconds(1);
+            tradeAndRest(scenario);
             NodeStatus.Output orders = scenario.output(oms, "orders-1-1");
             assertThat(orders.publishedId()).isEqualTo(orders.last().id());
             assertThat(settlement.committedId("trades-1"))

@@ -85,6 +85,12 @@ final class Site {
         return new Machine(otherGroup + "-a", otherGroup, file).format().start();
     }
 
+    /** Starts another program than a node on one of the file's hosts. */
+    void run(String host, SimHost.Program program) {
+        programs.put(host, program);
+        requireNonNull(hosts.get(host)).start();
+    }
+
     void await(String what, BooleanSupplier condition) {
         assertThat(world.runUntil(condition, 20 * World.SECONDS)).as(what).isTrue();
     }

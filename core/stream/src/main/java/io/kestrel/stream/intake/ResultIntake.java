@@ -99,6 +99,9 @@ public final class ResultIntake {
     }
 
     public void poll(long nowNs) {
+        if (reading != null && reading.busFailed && nowNs - retryNs >= 0) {
+            reading.queue.close();
+        }
         if (leading && reading == null && platform.nanoTime() - retryNs >= 0) {
             Position tail = adapter.inlet(stream).tail();
             if (Generations.isFounding(tail) && !tail.equals(lastStart)) {
@@ -160,11 +163,6 @@ public final class ResultIntake {
         retryNs = platform.nanoTime() + waitNs;
     }
 
-    private void fail(String cause) {
-        alarm(cause);
-        restart(FAILED_RETRY_NS);
-    }
-
     private void alarm(String cause) {
         if (!cause.equals(trouble)) {
             platform.log("ALARM: cannot read " + stream + ": " + cause);
@@ -184,6 +182,7 @@ public final class ResultIntake {
     private final class Reading implements ResultQueue.Listener, MatchingSource.Sink {
         private final ResultQueue queue;
         private FromBus fromBus = new FromBus();
+        private boolean busFailed;
         private long heldId;
 
         /** How far the bus has been read. */
@@ -218,7 +217,8 @@ public final class ResultIntake {
         public void onBroken(boolean incomplete) {
             if (this.equals(reading) && incomplete) {
                 lackingAfterId = adapter.inlet(stream).tail().id();
-                fail("a result for this group is missing after ID " + lackingAfterId);
+                alarm("a result for this group is missing after ID " + lackingAfterId);
+                restart(FAILED_RETRY_NS);
             } else if (this.equals(reading)) {
                 restart(RETRY_NS);
             }
@@ -255,7 +255,7 @@ public final class ResultIntake {
                 if (end.id() <= from.id()) {
                     readOnAtTheEnd();
                 } else if (lackingAfterId == from.id() || Generations.of(end.id()) != Generations.of(from.id())) {
-                    fail(cause);
+                    onFailure(cause);
                 } else {
                     alarm(cause);
                     crossingFrom = from;
@@ -273,14 +273,19 @@ public final class ResultIntake {
                 heldId = lastId;
             }
 
+            /** Matching may have what the bus cannot give, so the reading goes on until the next try. */
             @Override
             public void onFailure(String cause) {
-                fail(cause);
+                alarm(cause);
+                bus.release();
+                heldId = 0;
+                busFailed = true;
+                retryNs = platform.nanoTime() + FAILED_RETRY_NS;
             }
 
             @Override
             public void onApplied(int windowBytes) {
-                if (Reading.this.equals(reading) && this.equals(fromBus)) {
+                if (Reading.this.equals(reading) && this.equals(fromBus) && !busFailed) {
                     trouble = crossingFrom != null ? trouble : "";
                     bus.credit(windowBytes);
                 }
@@ -289,7 +294,7 @@ public final class ResultIntake {
             private void take(Position after, Excerpt excerpt, int windowBytes) {
                 if (excerpt.last().id() <= queue.end().id()) {
                     busId = excerpt.last().id();
-                    bus.credit(windowBytes);
+                    onApplied(windowBytes);
                     return;
                 }
                 lag.onOvertaken();

@@ -24,7 +24,7 @@ final class ResultQueue {
     }
 
     interface Listener {
-        /** An excerpt was refused, and nothing of this queue is left in the log to move the tail under the next. */
+        /** It has been closed or an excerpt refused, and nothing of this queue is left in the log to move the tail under the next. */
         void onBroken(boolean incomplete);
     }
 
@@ -85,14 +85,19 @@ final class ResultQueue {
         while (!refused && !unsent.isEmpty()) {
             Unsent next = unsent.getFirst();
             if (!next.sender.isTrusted()) {
-                refused = true;
-                breakIfDrained();
+                close();
             } else if (gate.lets(next.neededSequence) && pace.hasRoom(unappliedBytes, platform.nanoTime())) {
                 propose(unsent.removeFirst());
             } else {
                 return;
             }
         }
+    }
+
+    /** Drops what is not yet in the log. */
+    void close() {
+        refused = true;
+        breakIfDrained();
     }
 
     private void propose(Unsent next) {

@@ -234,15 +234,16 @@ public final class Tracer {
     }
 
     private String progressOf(String results, long id) {
-        if (id <= scene.receivedId(oms, results)) {
+        boolean applied = id <= scene.receivedId(oms, results);
+        if (!scene.isPublished(results, id)) {
+            story.heldUp("a result in " + results + " is not on the bus" + scene.whyUnpublished(results));
+            return (applied ? "applied by " + oms + ", but " : "") + "not yet on the bus";
+        }
+        if (applied) {
             return "applied by " + oms;
         }
-        if (scene.isPublished(results, id)) {
-            story.heldUp(oms + " has not applied a result that is on the bus" + scene.troubleOf(oms));
-            return "on the bus, not yet applied";
-        }
-        story.heldUp("a result in " + results + " is not on the bus" + scene.whyUnpublished(results));
-        return "not yet on the bus";
+        story.heldUp(oms + " has not applied a result that is on the bus" + scene.troubleOf(oms));
+        return "on the bus, not yet applied";
     }
 
     private boolean isApplied(Fill fill) {

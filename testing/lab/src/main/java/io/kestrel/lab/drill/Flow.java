@@ -14,7 +14,7 @@ record Flow(String stream, String producer, String receiver) {
         };
     }
 
-    /** Trades queue only while results still arrive, so {@code trades-2} gets a bus group of its own. */
+    /** So that its trades queue while their results reach the bus, {@code trades-2} gets a bus group of its own. */
     void plan(DrillPlan plan) {
         plan.layout.omsGroups(Streams.source(stream)).busGroups(Streams.source(stream));
     }

@@ -19,7 +19,7 @@ final class Outage implements Drill {
         DAMAGED_SEGMENTS
     }
 
-    private static final int EXCHANGE_RATE = 300_000;
+    static final int EXCHANGE_RATE = 300_000;
     private static final int MESSAGE_BYTES = 12;
 
     /** New orders wait at the gateways once about 100,000 wait for matching. */

@@ -57,6 +57,15 @@ public final class StreamRecord {
                 .toList();
     }
 
+    /** For a group that is recovered without these messages. */
+    public void forgetAfter(long id) {
+        for (; highestId > id; highestId--) {
+            messages.remove(highestId);
+            positions.remove(highestId);
+        }
+        lastId = Math.min(lastId, id);
+    }
+
     /** Checks a position that some process claims, such as its tail, against all other claims for that ID. */
     public void see(String witness, Position position) {
         highestId = Math.max(highestId, position.id());

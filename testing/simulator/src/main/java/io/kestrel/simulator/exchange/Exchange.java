@@ -25,10 +25,12 @@ import io.kestrel.simulator.check.Wiretap;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
+import io.kestrel.stream.Positions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -36,6 +38,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A whole exchange in one world, with its promises checked as it runs. Scenarios and random faults both drive it. */
 public final class Exchange {
@@ -116,6 +119,12 @@ public final class Exchange {
 
     public List<Group> groups() {
         return List.copyOf(groups.values());
+    }
+
+    public List<Group> groups(String kind) {
+        return groups.values().stream()
+                .filter(group -> Streams.kind(group.name()).equals(kind))
+                .toList();
     }
 
     public List<SimReplica> replicas() {
@@ -269,6 +278,54 @@ public final class Exchange {
     public FinalAudit drainAndAudit() {
         await("every request and deposit is answered", () -> traders.unanswered() == 0 && operator.isIdle());
         await("every replica is level and every stream is consumed", this::isDrained);
+        return audit(() -> areConsumed(List.of("orders", "receipts", "results")::contains));
+    }
+
+    /** The same while the bus is away. What it would have carried is read from its senders. */
+    public void auditWithoutTheBus() {
+        await("every request and deposit is answered", () -> traders.unanswered() == 0 && operator.isIdle());
+        BooleanSupplier isSettled =
+                () -> areConsumed(List.of("orders", "receipts")::contains) && hasSettledEveryResult();
+        await("every result is settled", () -> isSettled.getAsBoolean() && !hasOrdersToExpire());
+        audit(() -> isSettled.getAsBoolean() && hasReadUnpublished());
+    }
+
+    /** Whether order management's leaders have applied all that matching's have made. */
+    public boolean hasSettledEveryResult() {
+        List<Positions> readers = positionsOfLeaders("oms");
+        List<Positions> senders = positionsOfLeaders("matching");
+        return readers.size() == shape.omsGroups()
+                && senders.size() == shape.matchingGroups()
+                && senders.stream()
+                        .flatMap(sender -> sender.outputs().stream())
+                        .filter(output -> Streams.kind(output.stream()).equals("results"))
+                        .allMatch(results -> readers.stream()
+                                .allMatch(oms -> oms.received(results.stream()).equals(results.last())));
+    }
+
+    private List<Positions> positionsOfLeaders(String kind) {
+        return groups(kind).stream()
+                .flatMap(group -> group.leader().flatMap(SimReplica::status).stream())
+                .map(Positions::of)
+                .toList();
+    }
+
+    private boolean hasReadUnpublished() {
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (Group group : Stream.concat(groups("oms").stream(), groups("matching").stream()).toList()) {
+            SimReplica sender = awaitLeader(group);
+            for (NodeStatus.Output output : sender.status().orElseThrow().outputs()) {
+                long afterId = output.trimmed().id();
+                if (shape.busStreams().contains(output.name()) && output.last().id() > afterId) {
+                    reads.add(operator.read(sender, output.name(), afterId, output.last().id()));
+                }
+            }
+        }
+        await("the senders are read", operator::isIdle);
+        return reads.stream().noneMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    private FinalAudit audit(BooleanSupplier isAtRest) {
         watch.sample();
         List<OmsReply.Balance> balances = new ArrayList<>();
         List<OmsReply.Account> accounts = new ArrayList<>();
@@ -286,9 +343,7 @@ public final class Exchange {
                         .filter(account -> account.account() <= ExchangeSize.ACCOUNTS)
                         .allMatch(account -> records.get(account.account() - 1).lastReport() == account.lastReport()));
         // Order management may have sent a directive of its own accord meanwhile.
-        await(
-                "matching has answered all that it was sent",
-                () -> areConsumed(List.of("orders", "receipts", "results")::contains));
+        await("matching has answered all that it was sent", isAtRest);
         FinalAudit audit = new FinalAudit(wiretap, records, shape.omsGroups());
         audit.check(shape.matchingGroups(), deposits, balances);
         return audit;

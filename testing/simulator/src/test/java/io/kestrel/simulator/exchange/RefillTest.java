@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.TraderOptions;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Request;
 import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimHost;
@@ -78,14 +79,20 @@ class RefillTest {
         assertThat(unhurriedFrames()).isZero();
     }
 
-    /** Each order finds no seller, so it has one result. */
+    /** Each order finds no seller, so it has one result. Matching is kept from serving them itself. */
     private void gatherBacklog() {
+        floor.exchange.wiretap().listen((link, message) -> {
+            if (message instanceof NodeMessage.GetEnd question && question.stream().equals("results-1")) {
+                link.silence();
+            }
+        });
         floor.exchange.group("bus-1").hosts().forEach(SimHost::crash);
         for (int ms = 0; ms < OUTAGE_MS; ms += 10) {
             busy.order(10 * ORDERS_PER_MS, true, IOC);
             floor.world.runFor(10 * MILLIS);
         }
         floor.await("the orders are answered", () -> busy.session.unanswered() == 0);
+        assertThat(executions()).isZero();
     }
 
     private long unhurriedFrames() {
