@@ -10,10 +10,8 @@ import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.fault.BusOutage;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimHost;
-import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
 import io.kestrel.stream.Positions;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,19 +93,19 @@ class BusOutageTest {
         Scenario scenario = new Scenario(3);
         SimReplica matching = scenario.awaitLeader("matching-1");
         SimReplica survivor = scenario.peersOf(matching).get(0);
-        List<SimLink> receipts = new ArrayList<>();
-        scenario.exchange.wiretap().listen((link, message) -> {
-            if (message instanceof NodeMessage.Append append && append.stream().startsWith("receipts")) {
-                receipts.add(link);
-            }
-        });
         scenario.group("bus-1").hosts().forEach(SimHost::crash);
         scenario.trade(100);
         scenario.waitSeconds(1);
         Position settled = received(scenario, "oms-1", "results-1");
 
         scenario.isolateFromPeers(survivor);
-        receipts.get(receipts.size() - 1).silence();
+        long orderId = received(scenario, "matching-1", "orders-1-1").id();
+        scenario.exchange.wiretap().listen((link, message) -> {
+            boolean confirms = message instanceof NodeMessage.Tail tail && tail.tail().id() > orderId;
+            if (link.local().equals(matching.host()) && (confirms || message instanceof NodeMessage.Append)) {
+                link.silence();
+            }
+        });
         scenario.forgetHistory();
         scenario.exchange.traders().send(100);
         scenario.world.runFor(50 * World.MILLIS);
