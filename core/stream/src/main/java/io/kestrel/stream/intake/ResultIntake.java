@@ -88,11 +88,6 @@ public final class ResultIntake {
         return bus.isInSight();
     }
 
-    /** Whether the last results came from matching, because the bus was late. */
-    public boolean readsFromMatching() {
-        return fromMatching;
-    }
-
     /** Why the stream cannot be read, or empty. */
     public String stuck() {
         return trouble;

@@ -55,7 +55,7 @@ final class LastWord {
     }
 
     /** Each group that could be heard from this machine. Leaves the groups stopped. */
-    Map<String, Heard> hear() throws IOException {
+    Map<String, Heard> hear(UnpublishedTrades unpublished) throws IOException {
         Map<String, List<NodeProcess>> started = new TreeMap<>();
         try {
             for (String group : wiring.ofKind("oms")) {
@@ -73,9 +73,13 @@ final class LastWord {
                         PATIENCE,
                         () -> !runs(group.getKey(), group.getValue())
                                 || leaderAtEnd(group.getKey(), false)
-                                        .filter(leader -> busLost || isAtRest(group.getKey(), leader.positions()))
+                                        .filter(now -> busLost || isAtRest(group.getKey(), now.positions()))
                                         .isPresent());
-                leaderAtEnd(group.getKey(), true).ifPresent(leader -> heard.put(group.getKey(), leader));
+                Optional<Heard> leader = leaderAtEnd(group.getKey(), true);
+                if (leader.isPresent()) {
+                    heard.put(group.getKey(), leader.get());
+                    unpublished.save(group.getKey(), leader.get().positions());
+                }
             }
             if (!heard.isEmpty()) {
                 // What a group that the file lacks has done would be undone unnamed.

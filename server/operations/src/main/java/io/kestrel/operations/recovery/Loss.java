@@ -137,6 +137,16 @@ final class Loss {
                 compareEnds(stream, tail, own, group + " could not publish");
             }
         }
+        // An expiry needs no order, so nothing else may show it.
+        for (String stream : wiring.inputsOf(group)) {
+            long settledId = now.positions().received(stream).id();
+            Position tail = tails.get(stream);
+            long knownId = tail == null ? settledId : Math.max(tail.id(), savedEnd(stream).id());
+            if (settledId > knownId && !Generations.isStart(settledId)) {
+                add(stream + ": " + Wiring.range(knownId, settledId) + ", which " + group
+                        + " has settled and the bus lacks");
+            }
+        }
     }
 
     Position savedEnd(String stream) throws IOException {

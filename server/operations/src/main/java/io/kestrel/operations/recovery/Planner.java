@@ -69,7 +69,7 @@ public final class Planner {
         requireBus();
         requireEveryStreamInTheFile();
         GenerationSearch generations = new GenerationSearch(cluster, backup);
-        Map<String, LastWord.Heard> heard = new LastWord(cluster, backup, false).hear();
+        Map<String, LastWord.Heard> heard = hearLastWord(choices, false);
         // The keeper has followed order management until now.
         try (StandbyLedger standby = StandbyLedger.open(cluster, choices.readsStandby())) {
             return withTheBus(choices, generations, heard, standby);
@@ -115,7 +115,7 @@ public final class Planner {
         requireStopped(node -> true);
         GenerationSearch generations = new GenerationSearch(cluster, backup);
         Remains remains = new Remains(cluster, true);
-        Map<String, LastWord.Heard> heard = new LastWord(cluster, backup, true).hear();
+        Map<String, LastWord.Heard> heard = hearLastWord(choices, true);
         try (StandbyLedger standby = StandbyLedger.open(cluster, choices.readsStandby())) {
             Loss loss = new Loss(cluster, backup, remains, standby);
             for (String stream : cluster.config().publishedStreams()) {
@@ -136,6 +136,11 @@ public final class Planner {
                     List.of(),
                     new RestoreCutoff(cluster, backup, standby, heard, Map.of()));
         }
+    }
+
+    private Map<String, LastWord.Heard> hearLastWord(Choices choices, boolean busLost) throws IOException {
+        return new LastWord(cluster, backup, busLost)
+                .hear(new UnpublishedTrades(cluster, backup, busLost, choices, report));
     }
 
     /**
