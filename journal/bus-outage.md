@@ -1,0 +1,63 @@
+# Results go round a late bus
+
+## The problem
+
+Order management heard of fills and cancels only through the bus. So in an outage every cancelled order kept its row and its funds. A model measured 0.6.0 at 300,000 requests/s, which made 155,000 results/s:
+
+| Outage | 30 s, killed | 30 s, frozen | 126 s, frozen |
+| --- | --- | --- | --- |
+| The bus has every result after | 8.4 s | 2.2 s | 5.0 s |
+| Traders have every fill after | 36 s | 26 s | 87 s |
+| Orders refused | 11,000 expired | 4 expired | 3.1 million `overloaded` |
+
+About 9,000 orders really rested, but `open_orders` counted 16.6 million after 107 s, and the venue closed. The stream had used under 4% of the budget that the manual told operators to size.
+
+## The decision
+
+A result has one ID and one content wherever it is read. So while the bus is late, order management's leader subscribes to matching's leader too. The log entry is the same `Intake`, so no rules change, and replicas of 0.6.0 apply it.
+
+| Option | Why not, or why |
+| --- | --- |
+| A larger table | An hour needs 560 million rows, and funds stay frozen |
+| Always from matching, beside the receipts | Simplest, and saves a hop. But the brief has the bus as the results' way, and each result would leave matching's leader twice |
+| Switch: drop one source, then start the other | A source that cannot serve costs the working one its place. A crossing of a gap on Kafka would start again at each try |
+| **Both at once, and take the excerpt that follows** | No mode to get wrong. The loser of a race is dropped, or asked again from the new place |
+
+- **The timer only adds a source.** The leader asks matching for its end every 0.1 s, and counts looks, so a pause of its own does not count. Nor does a full window.
+  Receipts cannot tell it: an expiry has none, and most orders have no result.
+- **The bus is still read,** and what is already there is passed over. That gives `Holdback` its word on both buses with no new message. It costs reading the backlog once, 20 bytes a result.
+  The cursor stays behind that reading, or the bus would trim under it.
+- **Going back** is dropping matching once the bus is within a look of it. Waiting for the bus to overtake would never end under load, since it is a hop behind.
+- **A bus that fails to serve,** with a gap or other content, raises its alarm as before. But matching is read meanwhile, so a group now gets past a gap that matching can fill.
+
+### Whom it may read
+
+The bus's fence had kept out three kinds of wrong leader. Matching's leader now shows its epoch and lineage first, and they are checked against the fence of the receipts.
+
+| A leader | Is refused by |
+| --- | --- |
+| From before a restore, which goes on with the same IDs if nothing was lost | Its generation |
+| From before a forced admission | Its term |
+| Elected by former members | Its lineage |
+| Of 0.6.0, which shows nothing | That. The outage is then as it was, until matching is upgraded |
+
+Our first plan checked only on arrival. But an excerpt can wait for its receipt. If matching then loses its majority, no witness has the result, a survivor is rightly admitted without it, and the survivor's receipts let the old excerpt in.
+So the check is made again as each is proposed. `BusOutageTest` stages that.
+
+### Results that traders have seen and the bus has not
+
+| | What it does |
+| --- | --- |
+| A forced admission | It already compared a survivor of matching with what order management has received. That now is the only witness, and has a test |
+| A restore | It missed a result that no order caused: an expiry in an outage left the backup "lacking nothing". It now names such results. It also saves the trades that only order management has, which it had only counted |
+| The standby | Nothing new. A keeper follows the logs, and its copy of order management waits for its copy of matching, not for the bus. Its ledger has the trades |
+| The record | Nothing new. Unpublished trades are rows that the ledgers lack, so the [cutoff](history-cutoffs.md) ends before them |
+| Reports | They flow at their usual pace. Before, the refill wrote a whole outage's at up to four times that |
+
+## What it costs
+
+- **With several bus groups, one dead group now holds up more trades.** A trades stream is in the order of settlement, and a trade waits for its result. So one fill in a matching group whose bus is dead stops the publishing of that
+  order-management group's later trades. Before, that fill was not settled, and the others passed. Reading from matching only when nothing else can be held up would have left those traders frozen, and closed their group after 107 s.
+  We chose the traders over the consumers. `IsolationTest` found this, and we had not foreseen it.
+- Trades now wait on order management's disks, within the same budget.
+- One more set of links from each order-management leader to each matching group, with about 20 questions a second.
