@@ -317,7 +317,7 @@ class KafkaClusterTest {
             test.ok("start oms-2-a");
             awaitCash(test, 10);
 
-            IntStream.range(0, 3).forEach(kafka::kill);
+            IntStream.rangeClosed(1, 3).forEach(kafka::kill);
             buy(cluster, 11);
             awaitCash(test, 21);
             test.process("matching-1-a").kill();
@@ -326,7 +326,7 @@ class KafkaClusterTest {
             buy(cluster, 12);
             awaitCash(test, 33);
 
-            for (int broker = 0; broker < 3; broker++) {
+            for (int broker = 1; broker <= 3; broker++) {
                 kafka.start(broker);
             }
             kafka.awaitBrokers();

@@ -63,7 +63,7 @@ class UnpublishedResultsTest {
     }
 
     @Test
-    void aSurvivorOfMatchingThatLacksThemIsRefusedAndOneThatHasThemRefillsTheBus(@TempDir Path dir) throws IOException {
+    void aSurvivorOfMatchingThatLacksThemIsRefusedAndTheRealDiskRefillsTheBus(@TempDir Path dir) throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
             Disks disks = new Disks(local, dir);
             fund(local);
@@ -71,9 +71,6 @@ class UnpublishedResultsTest {
             local.ok("stop bus-1-a");
             trade(local);
             Path whole = disks.copyOfStopped("matching-1-a");
-            local.ok("start matching-1-a");
-            local.leaderOf("matching-1");
-            local.ok("stop matching-1-a");
             local.ok("start bus-1-a");
             local.leaderOf("bus-1");
             disks.startOn("matching-1-a", lacking);
@@ -81,7 +78,8 @@ class UnpublishedResultsTest {
             local.run("force-admission --accept-data-loss matching-1-a")
                     .failedWith(1, "results-1: IDs 1 to 1, which oms-1 has received");
 
-            disks.force("matching-1-a", whole);
+            disks.putBack("matching-1-a", whole);
+            local.ok("up");
             assertThat(local.ok("verify")).anyMatch(line -> line.contains("trades-1"));
             assertThat(local.ok("statement --account 1")).anyMatch(row -> row.contains("1-1-1"));
         }
