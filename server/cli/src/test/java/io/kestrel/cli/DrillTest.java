@@ -34,6 +34,11 @@ class DrillTest {
     }
 
     @Test
+    void fillsGoOnWithoutTheBus() throws IOException {
+        drill("fills-without-bus", "cluster", "results without the bus");
+    }
+
+    @Test
     void aWokenLeaderIsRefused() throws IOException {
         drill("woken-leader", "results-1", "having restarted, bus-1 refused");
     }

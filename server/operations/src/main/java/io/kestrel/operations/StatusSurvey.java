@@ -148,7 +148,11 @@ public final class StatusSurvey {
         boolean led = nodes.leader(group).isPresent();
         long trimmedId = output.trimmed().id();
         // A new leader knows nothing of its receiver until it has fenced it.
-        long receivedId = replicas(nodes.nodes())
+        // Order management may have results from matching that the bus lacks.
+        boolean isResults = Streams.kind(output.name()).equals("results");
+        long receivedId = replicas(nodes.nodes().stream()
+                        .filter(node -> !isResults || !Streams.kind(node.config().group()).equals("oms"))
+                        .toList())
                 .flatMap(replica -> replica.inputs().stream())
                 .filter(input -> input.name().equals(output.name()))
                 .mapToLong(input -> input.tail().id())

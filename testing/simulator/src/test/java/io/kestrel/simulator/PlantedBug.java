@@ -44,6 +44,11 @@ enum PlantedBug {
             "stream/serve/Feed",
             "Held(request.subscription(), toldHeldId)",
             "Held(request.subscription(), Math.max(sentId, toldHeldId))"),
+    FUNDS_WAIT_FOR_THE_BUS("stream/intake/BusLag", "late = busId < earlierEndId;", "late = false;"),
+    RESULT_FROM_MATCHING_COUNTS_AS_ON_THE_BUS(
+            "stream/intake/ResultIntake",
+            "noteSource(true, excerpt.after());",
+            "heldId = excerpt.last().id();"),
     QUOTE_AT_THE_BASES_SCALE("protocol/Pricing", "quoteUnits(instrument)", "baseUnits(instrument)"),
     AMEND_FORGETS_ITS_FILLS("matching/rules/Matcher", "Math.max(0, item.totalBefore - openBefore)", "0"),
     LARGER_AMEND_KEEPS_ITS_PLACE("matching/rules/Matcher", "open > openBefore ||", ""),
@@ -216,6 +221,21 @@ enum PlantedBug {
             "return neededSequence <= loggedSequence;",
             "return true;",
             () -> new SlowLinksTest().receiptsThatComeAfterTheirResults()),
+    ORIGIN_OF_A_WAITING_RESULT_NOT_CHECKED_AGAIN(
+            "stream/intake/ResultQueue",
+            "!next.sender.isTrusted()",
+            "false",
+            () -> new BusOutageTest().resultsThatStillAwaitTheirReceiptsAreDroppedAtAForcedAdmission()),
+    RESULTS_OF_ANOTHER_GENERATION_READ(
+            "stream/intake/MatchingSource",
+            "&& origin.epoch().generation() == generation",
+            "",
+            () -> new ResultsOriginTest().norIsOneOfAnotherGeneration()),
+    RESULTS_OF_AN_OLD_ROLL_READ(
+            "stream/intake/MatchingSource",
+            "proof = adapter.senderOf(receipts, generation);",
+            "",
+            () -> new ResultsOriginTest().norOneThatFormerMembersHaveElected()),
     GATEWAY_RETURNS_TO_A_DISTANT_FOLLOWER(
             "client/NearFollower",
             "&& view.roundTripNs <= nearNs",

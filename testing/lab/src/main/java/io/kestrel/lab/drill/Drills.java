@@ -27,6 +27,11 @@ public final class Drills {
                     BACKLOGS,
                     stream -> new Outage(stream, Outage.Twist.DAMAGED_SEGMENTS)),
             plain(
+                    "fills-without-bus",
+                    "The bus is dead for 30 s, and matching's leader dies halfway. Fills go on.",
+                    WHOLE,
+                    target -> new FillsWithoutBus()),
+            plain(
                     "woken-leader",
                     "A frozen leader wakes with 50,000 messages that are already refilled.",
                     FENCED,
