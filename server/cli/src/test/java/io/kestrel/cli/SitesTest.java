@@ -17,6 +17,9 @@ import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.stream.Positions;
+import io.kestrel.client.NewOrder;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.TimeInForce;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -90,7 +93,7 @@ class SitesTest {
                 local.run(PROMOTE + "standby").failedWith(1, "the old site is not stopped");
                 assertThat(local.ok(WITHDRAW + "paid")).containsExactly("already done");
 
-                // Results and orders pile up between the groups.
+                // Trades and orders pile up between the groups.
                 local.process("bus-1-a").pause();
                 load.awaitMoreAnswers(1_000);
                 assertThat(local.ok(WITHDRAW + "last")).containsExactly("done");
@@ -105,15 +108,12 @@ class SitesTest {
             }
 
             assertThat(local.ok(PROMOTE + "standby"))
-                    .anyMatch(line -> line.matches(
-                            "trades-1: [0-9]+ more trades .* from ID " + (Generations.start(2) + 1) + ".*"))
                     .anyMatch(line -> line.matches("orders-[12]-2: .* the next [1-9][0-9]* are cancelled"))
                     .anyMatch(line -> line.startsWith("IDs go on from " + (Generations.start(4) + 1)));
             assertThat(local.ok("instruments").get(1)).contains("halted");
             assertThat(local.ok("balances --account 20").get(1)).startsWith("20,0,40,0");
             assertWholeRecord(local);
 
-            assertTheLastSettledFillIsRecorded(local);
             local.run("start oms-1-a").failedWith(2, "which is the standby");
             Path stale = Files.writeString(local.dir().resolve("old.toml"), oldFile);
             Run.kestrel(List.of("node", "--config", stale.toString(), "oms-1-a"))
@@ -124,6 +124,43 @@ class SitesTest {
             local.ok("switchover --to primary");
             assertThat(local.ok(Tapes.load(dir, 2_000, 1))).last().asString().contains("refused=0");
             assertWholeRecord(local);
+        }
+    }
+
+    @Test
+    void aPromotionSettlesAFillOnItsWayAndKeepsThoseThatTheBusNeverHad() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
+            createWithTwoGroupsOfEachKind(local);
+            local.ok("up");
+            awaitStandby(local, local.process("keeper-standby"));
+            local.ok("deposit --account 1 --asset 1 --amount 10 --id stock");
+            local.ok("deposit --account 2 --asset 0 --amount 1000 --id cash");
+            local.ok("deposit --account 3 --asset 0 --amount 1000 --id more");
+            try (Cluster cluster = local.open();
+                    var maker = new TestTrader(cluster, cluster.tradeKey(1));
+                    var taker = new TestTrader(cluster, cluster.tradeKey(2));
+                    var trigger = new TestTrader(cluster, cluster.tradeKey(3))) {
+                local.process("bus-1-a").pause();
+                assertThat(taker.place(NewOrder.limit(1, true, 100, 1, TimeInForce.GTC).withStop(100)))
+                        .isEqualTo(Outcome.ACCEPTED);
+                confirm(local, "withdraw --account 2 --asset 0 --amount 1 --id after-the-stop");
+                local.process("oms-2-a").pause();
+                assertThat(maker.sell(1, 100, 2)).isEqualTo(Outcome.ACCEPTED);
+                assertThat(trigger.buy(1, 100, 1)).isEqualTo(Outcome.ACCEPTED);
+                local.awaitStatus(
+                        "the first trade",
+                        status -> status.stream("trades-1").filter(trades -> trades.lastId() == 1).isPresent());
+                awaitFarRecord(local);
+                killTheServingSite(local);
+            }
+
+            assertThat(local.ok(PROMOTE + "standby"))
+                    .contains("trades-1: kept through ID 1")
+                    .anyMatch(line ->
+                            line.matches("trades-2: 1 more trades .* from ID " + (Generations.start(2) + 1) + ".*"));
+            assertThat(local.ok("balances --account 1")).anyMatch(row -> row.startsWith("1,0,200,0"));
+            assertEntriesAddUp(local);
+            assertTheLastSettledFillIsRecorded(local);
         }
     }
 
@@ -214,15 +251,19 @@ class SitesTest {
 
     /** The ledger's trades and transfers lead to the new balances, with nothing for an opening to make up. */
     static void assertWholeRecord(TestCluster local) {
+        assertEntriesAddUp(local);
+        assertThat(local.ok("requests --account 1")).hasSizeGreaterThan(100);
+    }
+
+    private static void assertEntriesAddUp(TestCluster local) {
         assertThat(local.ok("verify"))
                 .anyMatch(line -> line.contains("its entries add up"))
                 .noneMatch(line -> line.matches(".*(undid posted entries in [1-9]|LOST).*"));
-        assertThat(local.ok("requests --account 1")).hasSizeGreaterThan(100);
     }
 
     private static void assertTheLastSettledFillIsRecorded(TestCluster local) throws IOException {
         NodeConfig ledger = local.process("ledger-standby-1").node();
-        String last = " FROM trades WHERE oms_group = 1 ORDER BY id DESC LIMIT 1";
+        String last = " FROM trades WHERE oms_group = 2 ORDER BY id DESC LIMIT 1";
         assertThat(Generations.of(KeeperFaultsTest.number(ledger, "SELECT id" + last)))
                 .isEqualTo(2);
         String fill = ".*,fill," + KeeperFaultsTest.number(ledger, "SELECT matching_group" + last) + ",[0-9]+,"
