@@ -36,8 +36,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
@@ -335,7 +335,9 @@ class KafkaClusterTest {
                     "the trades' way to the ledgers",
                     status -> status.stream("trades-1").orElseThrow().consumedId() == 3);
             buyNothing(cluster);
-            test.awaitStatus("the alarm to end", status -> !status.node("oms-2-a").summary().contains(RESULTS));
+            test.awaitStatus(
+                    "the alarm to end",
+                    status -> !status.node("oms-2-a").summary().contains(RESULTS));
         }
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.NewOrder;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.matching.MatchingMachine;
 import io.kestrel.oms.OmsMachine;
@@ -16,10 +17,9 @@ import io.kestrel.operations.standby.KeeperFolder;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
-import io.kestrel.stream.Positions;
-import io.kestrel.client.NewOrder;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.TimeInForce;
+import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -141,7 +141,8 @@ class SitesTest {
                     var taker = new TestTrader(cluster, cluster.tradeKey(2));
                     var trigger = new TestTrader(cluster, cluster.tradeKey(3))) {
                 local.process("bus-1-a").pause();
-                assertThat(taker.place(NewOrder.limit(1, true, 100, 1, TimeInForce.GTC).withStop(100)))
+                assertThat(taker.place(
+                                NewOrder.limit(1, true, 100, 1, TimeInForce.GTC).withStop(100)))
                         .isEqualTo(Outcome.ACCEPTED);
                 confirm(local, "withdraw --account 2 --asset 0 --amount 1 --id after-the-stop");
                 local.process("oms-2-a").pause();
@@ -149,7 +150,9 @@ class SitesTest {
                 assertThat(trigger.buy(1, 100, 1)).isEqualTo(Outcome.ACCEPTED);
                 local.awaitStatus(
                         "the first trade",
-                        status -> status.stream("trades-1").filter(trades -> trades.lastId() == 1).isPresent());
+                        status -> status.stream("trades-1")
+                                .filter(trades -> trades.lastId() == 1)
+                                .isPresent());
                 awaitFarRecord(local);
                 killTheServingSite(local);
             }

@@ -49,7 +49,8 @@ class UnpublishedResultsTest {
             fund(local);
             try (Cluster cluster = local.open();
                     var buyer = new TestTrader(cluster, cluster.tradeKey(1))) {
-                assertThat(buyer.place(NewOrder.limit(1, true, 77, 3, TimeInForce.GTC).withExpiry(Instant.now().plusSeconds(30))))
+                assertThat(buyer.place(NewOrder.limit(1, true, 77, 3, TimeInForce.GTC)
+                                .withExpiry(Instant.now().plusSeconds(30))))
                         .isEqualTo(Outcome.ACCEPTED);
             }
             local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));

@@ -151,7 +151,8 @@ public final class StatusSurvey {
         // Order management may have results from matching that the bus lacks.
         boolean isResults = Streams.kind(output.name()).equals("results");
         long receivedId = replicas(nodes.nodes().stream()
-                        .filter(node -> !isResults || !Streams.kind(node.config().group()).equals("oms"))
+                        .filter(node -> !isResults
+                                || !Streams.kind(node.config().group()).equals("oms"))
                         .toList())
                 .flatMap(replica -> replica.inputs().stream())
                 .filter(input -> input.name().equals(output.name()))

@@ -22,7 +22,8 @@ class BusOutageTest {
     @ParameterizedTest
     @EnumSource
     void severalGroupsSettleEveryResultWithoutTheBus(BusOutage outage) {
-        Scenario scenario = new Scenario(new ExchangeSize(3, 2, 2, 2, ExchangeSize.of(3).tuning()));
+        Scenario scenario =
+                new Scenario(new ExchangeSize(3, 2, 2, 2, ExchangeSize.of(3).tuning()));
 
         outage.play(scenario.exchange);
 
@@ -59,13 +60,19 @@ class BusOutageTest {
         NodeStatus.Output results = scenario.output(matching, "results-1");
         NodeStatus.Output trades = scenario.output(oms, "trades-1");
 
-        scenario.world.network().cut(scenario.group("matching-1").hosts(), scenario.group("bus-1").hosts());
+        scenario.world
+                .network()
+                .cut(
+                        scenario.group("matching-1").hosts(),
+                        scenario.group("bus-1").hosts());
         scenario.trade(500);
         scenario.waitSeconds(3);
 
-        assertThat(scenario.output(oms, "trades-1").last().id()).isGreaterThan(trades.last().id());
+        assertThat(scenario.output(oms, "trades-1").last().id())
+                .isGreaterThan(trades.last().id());
         assertThat(received(scenario, "bus-1", "trades-1")).isEqualTo(trades.last());
-        assertThat(scenario.output(matching, "results-1").trimmed().id()).isLessThanOrEqualTo(results.last().id());
+        assertThat(scenario.output(matching, "results-1").trimmed().id())
+                .isLessThanOrEqualTo(results.last().id());
         scenario.healAndAudit();
         scenario.waitSeconds(2);
         NodeStatus.Output refilled = scenario.output(scenario.awaitLeader("matching-1"), "results-1");
@@ -76,7 +83,9 @@ class BusOutageTest {
     void aBusThatIsOnlySlowDelaysNoFillForLong() {
         Scenario scenario = new Scenario(3);
         for (SimHost bus : scenario.group("bus-1").hosts()) {
-            scenario.group("matching-1").hosts().forEach(from -> scenario.world.network().narrow(from, bus, 2_000));
+            scenario.group("matching-1")
+                    .hosts()
+                    .forEach(from -> scenario.world.network().narrow(from, bus, 2_000));
         }
 
         scenario.trade(3_000);
@@ -101,7 +110,8 @@ class BusOutageTest {
         scenario.isolateFromPeers(survivor);
         long orderId = received(scenario, "matching-1", "orders-1-1").id();
         scenario.exchange.wiretap().listen((link, message) -> {
-            boolean confirms = message instanceof NodeMessage.Tail tail && tail.tail().id() > orderId;
+            boolean confirms =
+                    message instanceof NodeMessage.Tail tail && tail.tail().id() > orderId;
             if (link.local().equals(matching.host()) && (confirms || message instanceof NodeMessage.Append)) {
                 link.silence();
             }
@@ -117,7 +127,8 @@ class BusOutageTest {
         scenario.group("matching-1").hosts().forEach(SimHost::start);
         scenario.waitSeconds(3);
         for (String stream : List.of("results-1", "receipts-1-1")) {
-            scenario.exchange.wiretap().stream(stream).forgetAfter(received(scenario, "oms-1", stream).id());
+            scenario.exchange.wiretap().stream(stream)
+                    .forgetAfter(received(scenario, "oms-1", stream).id());
         }
         scenario.exchange.wiretap().forgetFencesAt("matching-1");
         scenario.await(scenario.exchange.operator().control(survivor, NodeMessage.ForceAdmission::new));

@@ -96,11 +96,11 @@ class IsolationTest {
     }
 
     private static void tradeAndRest(Scenario scenario) {
-            for (int burst = 0; burst < 100; burst++) {
-                scenario.exchange.traders().send(3);
-                scenario.world.runFor(10 * World.MILLIS);
-            }
-            scenario.waitSeconds(1);
+        for (int burst = 0; burst < 100; burst++) {
+            scenario.exchange.traders().send(3);
+            scenario.world.runFor(10 * World.MILLIS);
+        }
+        scenario.waitSeconds(1);
     }
 
     /** Ten seconds are longer than every timeout, so nothing is merely waiting to give up. */

@@ -46,9 +46,7 @@ enum PlantedBug {
             "Held(request.subscription(), Math.max(sentId, toldHeldId))"),
     FUNDS_WAIT_FOR_THE_BUS("stream/intake/BusLag", "late = busId < earlierEndId;", "late = false;"),
     RESULT_FROM_MATCHING_COUNTS_AS_ON_THE_BUS(
-            "stream/intake/ResultIntake",
-            "noteSource(true, excerpt.after());",
-            "heldId = excerpt.last().id();"),
+            "stream/intake/ResultIntake", "noteSource(true, excerpt.after());", "heldId = excerpt.last().id();"),
     QUOTE_AT_THE_BASES_SCALE("protocol/Pricing", "quoteUnits(instrument)", "baseUnits(instrument)"),
     AMEND_FORGETS_ITS_FILLS("matching/rules/Matcher", "Math.max(0, item.totalBefore - openBefore)", "0"),
     LARGER_AMEND_KEEPS_ITS_PLACE("matching/rules/Matcher", "open > openBefore ||", ""),

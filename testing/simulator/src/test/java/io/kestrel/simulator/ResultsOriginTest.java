@@ -71,7 +71,8 @@ class ResultsOriginTest {
     }
 
     private boolean isRead(@Nullable Origin origin) {
-        site.await("rules with lineages start", () -> oms.node().machine().rules().started() >= Lineage.SINCE_RULES);
+        site.await(
+                "rules with lineages start", () -> oms.node().machine().rules().started() >= Lineage.SINCE_RULES);
         site.run("matching-1", (platform, disk, pad) -> new Matching(platform, origin));
         site.world.runFor(3 * World.SECONDS);
         assertThat(subscriptions).isPositive();

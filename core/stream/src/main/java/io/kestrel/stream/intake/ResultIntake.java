@@ -94,9 +94,6 @@ public final class ResultIntake {
     }
 
     public void poll(long nowNs) {
-        if (reading != null && reading.busFailed && nowNs - retryNs >= 0) {
-            reading.queue.close();
-        }
         if (leading && reading == null && platform.nanoTime() - retryNs >= 0) {
             Position tail = adapter.inlet(stream).tail();
             if (Generations.isFounding(tail) && !tail.equals(lastStart)) {
@@ -116,7 +113,11 @@ public final class ResultIntake {
         }
         if (reading != null && nowNs - nextLookNs >= 0) {
             nextLookNs = nowNs + BusLag.LOOK_NS;
-            reading.chooseSource();
+            if (reading.isOutdated(nowNs)) {
+                reading.queue.close();
+            } else {
+                reading.chooseSource();
+            }
         }
         bus.poll(nowNs);
         matching.poll(nowNs);
@@ -186,6 +187,12 @@ public final class ResultIntake {
         Reading(Position after) {
             queue = new ResultQueue(platform, stream, after, proposer, gate, pace, this);
             busId = after.id();
+        }
+
+        /** The bus is due another try, or the log has passed over results that this has yet to read. */
+        boolean isOutdated(long nowNs) {
+            return (busFailed && nowNs - retryNs >= 0)
+                    || adapter.inlet(stream).tail().id() > queue.end().id();
         }
 
         void chooseSource() {

@@ -74,7 +74,8 @@ final class ResultQueue {
 
     /** Takes a copy, as if it began at the {@link #end}. */
     void add(Excerpt read, int windowBytes, Sender sender) {
-        Excerpt copy = new Excerpt(end, read.last(), read.lastPickedId(), read.checksum(), Writer.copyOf(read.messages()));
+        Excerpt copy =
+                new Excerpt(end, read.last(), read.lastPickedId(), read.checksum(), Writer.copyOf(read.messages()));
         unsent.addLast(new Unsent(copy, windowBytes, gate.neededBy(read), sender));
         waitingBytes += windowBytes;
         end = read.last();

@@ -73,7 +73,10 @@ public final class Feed {
     }
 
     public Feed(
-            NodeMessage.SubscribeFor request, MessageBuffer buffer, @Nullable ResultRelay relay, Consumer<NodeMessage> reader) {
+            NodeMessage.SubscribeFor request,
+            MessageBuffer buffer,
+            @Nullable ResultRelay relay,
+            Consumer<NodeMessage> reader) {
         this(request.whole(), buffer, reader, relay);
         picked = new Writer();
         blockBytes = EXCERPT_BYTES;

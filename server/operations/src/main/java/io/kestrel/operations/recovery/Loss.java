@@ -141,7 +141,9 @@ final class Loss {
         for (String stream : wiring.inputsOf(group)) {
             long settledId = now.positions().received(stream).id();
             Position tail = tails.get(stream);
-            long knownId = tail == null ? settledId : Math.max(tail.id(), savedEnd(stream).id());
+            long knownId = tail == null
+                    ? settledId
+                    : Math.max(tail.id(), savedEnd(stream).id());
             if (settledId > knownId && !Generations.isStart(settledId)) {
                 add(stream + ": " + Wiring.range(knownId, settledId) + ", which " + group
                         + " has settled and the bus lacks");

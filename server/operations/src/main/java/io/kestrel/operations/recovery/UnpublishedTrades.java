@@ -22,7 +22,8 @@ record UnpublishedTrades(
         if (parent == null && !choices.acceptLoss()) {
             return;
         }
-        Path folder = parent != null ? parent.resolve("unpublished") : cluster.file().resolveSibling("unpublished");
+        Path folder =
+                parent != null ? parent.resolve("unpublished") : cluster.file().resolveSibling("unpublished");
         long lastId = own.output(stream).last().id();
         try {
             long afterId = Math.max(own.output(stream).trimmed().id(), keptId(stream));

@@ -312,12 +312,14 @@ public final class Exchange {
 
     private boolean hasReadUnpublished() {
         List<CompletableFuture<?>> reads = new ArrayList<>();
-        for (Group group : Stream.concat(groups("oms").stream(), groups("matching").stream()).toList()) {
+        for (Group group : Stream.concat(groups("oms").stream(), groups("matching").stream())
+                .toList()) {
             SimReplica sender = awaitLeader(group);
             for (NodeStatus.Output output : sender.status().orElseThrow().outputs()) {
                 long afterId = output.trimmed().id();
                 if (shape.busStreams().contains(output.name()) && output.last().id() > afterId) {
-                    reads.add(operator.read(sender, output.name(), afterId, output.last().id()));
+                    reads.add(operator.read(
+                            sender, output.name(), afterId, output.last().id()));
                 }
             }
         }

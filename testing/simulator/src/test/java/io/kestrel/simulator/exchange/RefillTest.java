@@ -82,7 +82,8 @@ class RefillTest {
     /** Each order finds no seller, so it has one result. Matching is kept from serving them itself. */
     private void gatherBacklog() {
         floor.exchange.wiretap().listen((link, message) -> {
-            if (message instanceof NodeMessage.GetEnd question && question.stream().equals("results-1")) {
+            if (message instanceof NodeMessage.GetEnd question
+                    && question.stream().equals("results-1")) {
                 link.silence();
             }
         });
