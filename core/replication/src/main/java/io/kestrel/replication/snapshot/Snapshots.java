@@ -2,6 +2,7 @@ package io.kestrel.replication.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.luben.zstd.util.Native;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Worker;
@@ -94,6 +95,8 @@ public final class Snapshots {
         this.pace = new WritePace(platform);
         this.restedNs = platform.nanoTime();
         this.fetchedUntilNs = restedNs;
+        // The folder that it is unpacked in was checked at the start, and may be full by the first snapshot.
+        Native.load();
         try {
             valid = files.load((file, parity) -> {
                 SnapshotReader read = restore(file, machine, parity::add);

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 
-/** Netty, JNA, SQLite and Kafka's zstd each unpack a library and load it, which fails in a folder that is full or mounted noexec. */
+/** Netty, JNA, SQLite and zstd each unpack a library and load it, which fails in a folder that is full or mounted noexec. */
 public final class NativeLibraries {
     private static final List<String> FOLDER_PROPERTIES =
             List.of("io.netty.native.workdir", "org.sqlite.tmpdir", "ZstdTempFolder", "jna.tmpdir");
