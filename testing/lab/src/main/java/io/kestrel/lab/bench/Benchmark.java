@@ -1,12 +1,15 @@
 package io.kestrel.lab.bench;
 
+import io.kestrel.lab.check.SurgeCost;
 import io.kestrel.lab.tape.Generator;
+import io.kestrel.lab.tape.Surge;
 import io.kestrel.lab.tape.Workload;
 import io.kestrel.operations.Bounds;
 import io.kestrel.operations.process.HostResources;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -65,6 +68,7 @@ public record Benchmark(Workload workload, int warmUpSeconds, int resting, List<
         Duration warmUp = Duration.ofSeconds(warmUpSeconds);
         return new Trial(scratch, Generator.generate(workload, resting, warmUpSeconds * 3 / 4), log)
                 .warmUp(warmUp)
+                .allow(workload.surge().equals(Surge.NONE) ? Set.of() : SurgeCost.REFUSALS)
                 .script(Fault.script(faults, warmUp));
     }
 

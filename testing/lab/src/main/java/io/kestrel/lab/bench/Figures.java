@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.lab.check.CheckedRecord;
 import io.kestrel.lab.check.Disruption;
 import io.kestrel.lab.check.Stage;
+import io.kestrel.lab.check.SurgeCost;
 import io.kestrel.lab.check.Waits;
 import io.kestrel.lab.csv.CsvColumn;
+import io.kestrel.lab.tape.Surge;
 import io.kestrel.lab.tape.Workload;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.process.HostResources;
@@ -16,6 +18,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** What a benchmark measured, as a table for people and as one line for scripts. */
@@ -28,6 +31,7 @@ public final class Figures {
     private final Map<Stage, Waits> waits = new EnumMap<>(Stage.class);
     private final List<Disruption> disruptions = new ArrayList<>();
     private final Map<String, Double> cores;
+    private final Optional<SurgeCost> surge;
     private final long silenceUs;
     private final long fromUs;
     private final long untilUs;
@@ -54,6 +58,7 @@ public final class Figures {
             disruptions.add(Disruption.of(findings.record(), fault.tapeUs(), nextUs, untilUs, normalUs));
         }
         silenceUs = Disruption.silenceUs(findings.record(), fromUs, Long.MAX_VALUE);
+        surge = Optional.of(benchmark.workload().surge()).filter(any -> !any.equals(Surge.NONE)).map(findings.record()::costOf);
         cores = findings.cpu().cores(fromUs, untilUs);
     }
 
@@ -105,6 +110,17 @@ public final class Figures {
                     cost.worstWaitUs() / 1e3,
                     cost.normalAfterUs() == Disruption.NEVER ? "never" : cost.normalAfterUs() / 1_000));
         }
+        surge.ifPresent(cost -> lines.add(format(
+                "Surge of %,d/s for %d s: the worst cancel took %.0f ms, and %.0f ms after the first %d s; then %,d/s were served"
+                        + " and %,d/s refused; normal %.0f ms after it",
+                workload.surge().rate(),
+                workload.surge().seconds(),
+                cost.worstCancelUs() / 1e3,
+                cost.laterCancelUs() / 1e3,
+                SurgeCost.ONSET_SECONDS,
+                cost.servedPerSecond(),
+                cost.refusedPerSecond(),
+                cost.normalAfterUs() / 1e3)));
         lines.add("Busy cores of " + HostResources.local().cores() + ": "
                 + cores.entrySet().stream()
                         .map(kind -> format("%s %.1f", kind.getKey(), kind.getValue()))
@@ -128,6 +144,13 @@ public final class Figures {
                     "fault%1$d_silence_us=%2$d fault%1$d_worst_us=%3$d fault%1$d_normal_us=%4$d fault%1$d_trade_us=%5$d",
                     i + 1, cost.busSilenceUs(), cost.worstWaitUs(), cost.normalAfterUs(), cost.worstTradeUs()));
         }
+        surge.ifPresent(cost -> pairs.add(format(
+                "surge_cancel_us=%d surge_later_cancel_us=%d surge_served=%d surge_refused=%d surge_normal_us=%d",
+                cost.worstCancelUs(),
+                cost.laterCancelUs(),
+                cost.servedPerSecond(),
+                cost.refusedPerSecond(),
+                cost.normalAfterUs())));
         pairs.add("new_terms=" + (terms(findings.after()) - terms(findings.before())));
         pairs.add("disconnects=" + findings.played().progress().disconnects());
         pairs.add("trimmed="

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.lab.csv.CsvTable;
 import io.kestrel.lab.tape.Funding;
+import io.kestrel.lab.tape.Surge;
 import io.kestrel.lab.tape.Tape;
 import io.kestrel.lab.tape.TapeIndex;
 import io.kestrel.operations.Together;
@@ -120,6 +121,10 @@ public final class CheckedRecord {
         return IntStream.range(0, tape.rows())
                 .filter(row -> answers.outcome(row) == outcome)
                 .count();
+    }
+
+    public SurgeCost costOf(Surge surge) {
+        return SurgeCost.of(surge, tape, answers);
     }
 
     public void forEach(Stage stage, Arrivals arrivals) {

@@ -5,6 +5,7 @@ import io.kestrel.lab.bench.Benchmark;
 import io.kestrel.lab.bench.Fault;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.ScratchCluster;
+import io.kestrel.lab.tape.Surge;
 import io.kestrel.operations.process.HostResources;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,6 +59,12 @@ final class BenchCommand implements Callable<Integer> {
                             + "Default: kill the matching, oms and bus leaders, a quarter of the run apart.")
     private @Nullable List<String> faults;
 
+    @Option(
+            names = "--surge",
+            paramLabel = "RATE@SECOND+LENGTH",
+            description = "Another rate for a while, such as 3000000@5+20 for an overload. Requests may then be shed.")
+    private @Nullable String surge;
+
     @Option(names = "--threads", paramLabel = "N", description = "Sending threads. Default: by the rate and the cores.")
     private int threads;
 
@@ -87,7 +94,7 @@ final class BenchCommand implements Callable<Integer> {
             int length = warmUp + seconds;
             int chosenRate = rate != null ? rate : Benchmark.rateFor(HostResources.local(), length);
             Benchmark benchmark = new Benchmark(
-                    workload.toWorkload(chosenRate, length, warmUp / 2, config.instruments(), config.accounts()),
+                    workload.toWorkload(chosenRate, length, warmUp / 2, config.instruments(), config.accounts()).with(surge == null ? Surge.NONE : Surge.parse(surge, warmUp)),
                     warmUp,
                     resting,
                     faults(config));

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * @param hot whether instrument 1 gets 90% of the new orders
  */
 public record Workload(
-        Mix mix, int rate, int seconds, int rampSeconds, int instruments, int accounts, boolean hot, long seed) {
+        Mix mix, int rate, int seconds, int rampSeconds, int instruments, int accounts, boolean hot, long seed, Surge surge) {
     public static final int MAX_INSTRUMENTS = 100_000;
     public static final int MAX_ACCOUNTS = 4_000_000;
 
@@ -49,10 +49,24 @@ public record Workload(
         Bounds.require("the ramp", rampSeconds, 0, seconds);
         Bounds.require("the number of instruments", instruments, 1, MAX_INSTRUMENTS);
         Bounds.require("the number of accounts", accounts, 2, MAX_ACCOUNTS);
+        Bounds.require("the surge's last second", surge.endSecond(), 0, seconds);
+        Bounds.require("the surge's rate", surge.rate(), 0, (Tape.MAX_ROWS - rate * seconds) / Math.max(1, surge.seconds()));
+    }
+
+    public Workload(
+            Mix mix, int rate, int seconds, int rampSeconds, int instruments, int accounts, boolean hot, long seed) {
+        this(mix, rate, seconds, rampSeconds, instruments, accounts, hot, seed, Surge.NONE);
+    }
+
+    public Workload with(Surge added) {
+        return new Workload(mix, rate, seconds, rampSeconds, instruments, accounts, hot, seed, added);
     }
 
     /** Requests that are due in a second, counted from 0. */
     int requestsIn(int second) {
+        if (surge.covers(second)) {
+            return surge.rate();
+        }
         return second < rampSeconds ? (int) ((second + 1L) * rate / (rampSeconds + 1)) : rate;
     }
 
