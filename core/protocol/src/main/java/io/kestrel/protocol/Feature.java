@@ -25,6 +25,7 @@ public enum Feature {
     EXPIRING_BY_LATEST_DATE(7, "expiring orders by the latest possible date"),
     SHARED_ACCOUNTS(7, "sharing an account"),
     NAMING_THE_FINEST_LOT(7, "naming the finest lot in a refusal"),
+    SHEDDING(7, "shedding requests in an overload"),
     ;
 
     private final int since;

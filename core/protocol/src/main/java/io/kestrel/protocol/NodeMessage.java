@@ -262,6 +262,8 @@ public sealed interface NodeMessage {
      * @param index only release 0.6.0 gives it or reads it
      * @param steps likewise
      * @param dateMs the latest date that was possible at that moment, for deadlines in Unix time; zero if the time is itself a date
+     * @param waitedMs how long the last of them had to wait for room in the log
+     * @param takesShed whether the rules know {@link Submission#shed}
      */
     @Tag(49)
     record Submitted(
@@ -269,11 +271,18 @@ public sealed interface NodeMessage {
             @Since(5) long timeMs,
             @Since(6) long index,
             @Since(6) List<Step> steps,
-            @Since(7) long dateMs) implements NodeMessage {
+            @Since(7) long dateMs,
+            @Since(7) int waitedMs,
+            @Since(7) boolean takesShed)
+            implements NodeMessage {
         public record Step(long beforeIndex, long stepMs) {}
 
         public Submitted(int bytes, long timeMs, long dateMs) {
-            this(bytes, timeMs, 0, List.of(), dateMs);
+            this(bytes, timeMs, 0, List.of(), dateMs, 0, false);
+        }
+
+        public Submitted afterWaiting(int millis, boolean shedIsKnown) {
+            return new Submitted(bytes, timeMs, index, steps, dateMs, millis, shedIsKnown);
         }
     }
 

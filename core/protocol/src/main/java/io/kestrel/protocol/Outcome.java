@@ -16,7 +16,7 @@ public enum Outcome {
     ACCOUNT_STOPPED,
     RATE_LIMITED,
     TOO_MANY_ORDERS,
-    /** A stream's disk budget, or the account's share of a table, is used up. */
+    /** A stream's disk budget, or the account's share of a table, is used up, or the request was shed in an overload. */
     OVERLOADED,
 
     // Numbering errors, which use up no number.
@@ -37,7 +37,7 @@ public enum Outcome {
     INVALID_TIF,
     /** A refusal: an order, or an amend that counts as one, has come after its deadline. */
     EXPIRED,
-    /** A refusal: a cancel or reduce has come after its deadline, and has no open order to act on. */
+    /** A refusal: a cancel or reduce has come after its deadline or been shed, and has no open order to act on. */
     NOT_OPEN,
     // Refusals by the instrument's Sizes.
     TOO_SMALL,

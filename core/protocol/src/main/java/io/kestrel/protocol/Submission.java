@@ -1,5 +1,7 @@
 package io.kestrel.protocol;
 
+import org.agrona.DirectBuffer;
+
 /**
  * One item of a {@link NodeMessage.Submit} batch. The static methods append an item, with its length byte, to a batch;
  * an instance reads them. Submitting an item again is harmless, so after a change of leader a gateway sends every
@@ -40,7 +42,9 @@ public final class Submission {
         DISCONNECT,
         LEASE,
         /** Only under the fifth rules. */
-        BROKER_LOGIN
+        BROKER_LOGIN,
+        /** Only under the seventh rules. */
+        SHED
     }
 
     private static final Kind[] KINDS = Kind.values();
@@ -74,6 +78,9 @@ public final class Submission {
     // The range of a broker's key.
     public int keyFirst;
     public int keyLast;
+
+    /** How many bytes of requests follow an item that sheds them. */
+    public int shedBytes;
 
     /** A request of a session, which is at least 1. It does nothing unless that is the account's live session. */
     public static void request(Writer batch, long session, Request request) {
@@ -159,6 +166,22 @@ public final class Submission {
     }
 
     /**
+     * Sheds the requests in the next so many bytes of the same batch. Each uses up its number as usual, but an order, or an amend that
+     * counts as one, is refused as {@link Outcome#OVERLOADED}, and a cancel or reduce without an open target as {@link Outcome#NOT_OPEN}.
+     */
+    public static void shed(Writer batch, int bytes) {
+        begin(batch, Kind.SHED).varint(bytes);
+        batch.endMessage();
+    }
+
+    /** The {@link #shedBytes} of the well-formed item whose length byte is at an offset, or zero for another kind. */
+    public static int shedBytesAt(DirectBuffer items, int at) {
+        return items.getByte(at + 1) == 0 && items.getByte(at + 2) == Kind.SHED.ordinal()
+                ? new Reader().wrap(items, at + 3, items.getByte(at) - 2).count()
+                : 0;
+    }
+
+    /**
      * Starts a broker's session for some of its key's accounts, and fences every session that has any of them. It is answered as a
      * {@link #login} is, but for {@link AccountRange#BROKERS}, with the handle as the token and the first ticket as the session.
      *
@@ -233,6 +256,7 @@ public final class Submission {
                 token = in.varint();
             }
             case LEASE -> gateway = in.varint();
+            case SHED -> shedBytes = in.count();
             case BROKER_LOGIN -> {
                 account = in.count();
                 lastAccount = in.count();

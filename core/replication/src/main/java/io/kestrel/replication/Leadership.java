@@ -13,6 +13,9 @@ public interface Leadership extends ReplicaView {
     /** Whether it has applied and released all that is committed. */
     boolean isCaughtUp();
 
+    /** About how many bytes of log it applies in this time. */
+    long bytesAppliedIn(long ns);
+
     /** The entry that must be released before anything that the machine now holds is told, or 0. It waits for the machine. */
     long unreleasedIndex();
 

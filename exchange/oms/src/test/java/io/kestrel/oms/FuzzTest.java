@@ -63,6 +63,9 @@ class FuzzTest {
                 request.buy = random.nextBoolean();
                 request.action = random.nextBoolean() ? Action.NEW : ACTIONS.get(random.nextInt(ACTIONS.size()));
                 request.target = request.number - random.nextInt(4);
+                if (round % 8 == at) {
+                    Submission.shed(valid, round % 200);
+                }
                 Submission.request(valid, Math.max(1, login.session), request);
             }
             Submission.disconnect(valid, account, round + 1L);

@@ -8,6 +8,7 @@ import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
+import io.kestrel.protocol.Writer;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -99,6 +100,19 @@ public final class TradingDesk {
             }
         });
         return lastRequest;
+    }
+
+    /** Sends one batch, all of which is shed. */
+    public void shed(List<Request> requests) {
+        Writer run = new Writer();
+        for (Request request : requests) {
+            request.number = ++lastRequest;
+            Submission.request(run, session, request);
+        }
+        oms.submit(batch -> {
+            Submission.shed(batch, run.length());
+            batch.bytes(run.view());
+        });
     }
 
     /** This account's among the group's reports since they were last read, which drops the others'. */

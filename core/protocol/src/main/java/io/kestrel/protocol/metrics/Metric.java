@@ -52,6 +52,7 @@ public enum Metric {
     SKIPPED_ITEMS(Type.COUNTER, "", "Malformed items in gateways' batches"),
 
     REQUESTS(Type.COUNTER, "", "Requests taken from traders, resends included"),
+    SHED_RUNS(Type.COUNTER, "", "Runs of heavy traders' requests that were shed in an overload"),
     ANSWERS(Type.COUNTER, "outcome", "Answers to this gateway's traders"),
     REQUEST_SECONDS(Type.HISTOGRAM, "", "From reading a request until its answer is back, for one request in 16"),
     SESSIONS_CLOSED(Type.COUNTER, "cause", "Traders' sessions that have ended"),

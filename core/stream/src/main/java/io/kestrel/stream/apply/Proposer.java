@@ -22,6 +22,8 @@ public final class Proposer implements MachineAdapter.Observer {
 
     private static final int MOST_TIMED_ENTRIES = 1 << 17;
 
+    private static final int SMOOTHED_COMMITS = 16;
+
     private static final long STALL_NS = 1_000_000_000;
 
     private static final class Waiter {
@@ -53,6 +55,7 @@ public final class Proposer implements MachineAdapter.Observer {
     private long leadChanges;
     private long appliedTimeMs;
     private long toldNs;
+    private long usualCommitNs;
 
     public Proposer(Platform platform, Supplier<Leadership> replica, long ringBytes) {
         this.platform = platform;
@@ -75,6 +78,11 @@ public final class Proposer implements MachineAdapter.Observer {
     /** That of the last entry that had one, whoever proposed it. */
     public long appliedTimeMs() {
         return appliedTimeMs;
+    }
+
+    /** How long commands have lately taken to be committed. */
+    public long usualCommitNs() {
+        return usualCommitNs;
     }
 
     public Stopwatch stopwatch() {
@@ -172,6 +180,7 @@ public final class Proposer implements MachineAdapter.Observer {
             Waiter waiter = uncommitted.removeFirst();
             // With one member, an entry can be proposed after the turn's clock was read.
             waiter.committedNs = Math.max(waiter.arrivedNs, nowNs);
+            usualCommitNs += (waiter.committedNs - waiter.arrivedNs - usualCommitNs) / SMOOTHED_COMMITS;
         }
     }
 

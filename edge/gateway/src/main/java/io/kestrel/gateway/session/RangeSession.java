@@ -295,7 +295,7 @@ public final class RangeSession extends BaseSession {
         if (answer.kind != Report.Kind.RESENT) {
             sessions.traffic.countAnswer(answer.outcome);
         }
-        if (!answer.kind.isNumbered() || AccountShare.isWaste(answer)) {
+        if (!answer.kind.isNumbered() || ownLegs.get(0).lane.isWaste(answer)) {
             onWaste();
         }
     }

@@ -493,7 +493,7 @@ public final class Session extends BaseSession {
                     sessions.traffic.onReport(this, report);
                     answeredRequest = Math.max(answeredRequest, report.request);
 
-                    if (AccountShare.isWaste(report)) {
+                    if (requireNonNull(lane).isWaste(report)) {
                         onWaste();
                     }
                     delivery.onLive(report.number, reader);

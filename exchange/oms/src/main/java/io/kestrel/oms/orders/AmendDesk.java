@@ -88,6 +88,9 @@ final class AmendDesk {
         if (request.isLateAt(state.tick.batchMs())) {
             return Outcome.EXPIRED;
         }
+        if (request.shed) {
+            return Outcome.OVERLOADED;
+        }
         if (account.isStopped()) {
             return Outcome.ACCOUNT_STOPPED;
         }

@@ -29,6 +29,7 @@ public final class BatchDispatcher {
     private final RequestLookahead lookahead;
     private final Runs<RequestRun> runs;
     private final LateRun late;
+    private final ShedRun shed;
     private int position;
     private long batchTimeMs;
 
@@ -39,6 +40,7 @@ public final class BatchDispatcher {
         holdings = state.holdings;
         this.desk = desk;
         late = new LateRun(desk);
+        shed = new ShedRun(state, desk);
         this.sessions = sessions;
         lookahead = new RequestLookahead(state);
         runs = new Runs<>(state, () -> new RequestRun(venue, tick::batchMs), lookahead::run);
@@ -51,13 +53,14 @@ public final class BatchDispatcher {
     public void onBatch(DirectBuffer items, long timeMs) {
         batch.copy(items);
         position = 0;
+        shed.begin(0, 0);
         batchTimeMs = timeMs;
         lookahead.recentTimeMs = tick.batchMs();
         resume();
     }
 
     public boolean isPaused() {
-        return position < batch.length();
+        return position < batch.length() || shed.hasMore();
     }
 
     /** Goes on until the batch ends, or its disconnects and mass cancels have taken a slice of time to find their orders. */
@@ -65,22 +68,31 @@ public final class BatchDispatcher {
         long ordersBefore = orders.count();
         long workLimit = sessions.cancelWork() + SLICE_ORDERS;
         while (isPaused() && sessions.cancelWork() < workLimit) {
-            RequestRun run = runs.at(batch, position);
-            if (run.count > 0) {
-                // Not with the lookahead, which may have run before the results that freed them.
-                orders.expect(run);
-                desk.onRequests(run.requests, run.count, batch.bytes(), batchTimeMs);
+            if (shed.hasMore()) {
+                shed.applySome(batch, batchTimeMs);
+            } else {
+                apply(runs.at(batch, position));
             }
-            if (run.otherItem < run.end) {
-                onOtherItem(run.otherItem);
-            }
-            position = run.endsLate
-                    ? late.applyAfter(run.requests[run.count - 1], batch, run.end, batchTimeMs, tick.batchMs())
-                    : run.end;
         }
         if (orders.count() != ordersBefore) {
             holdings.raiseVersion();
         }
+    }
+
+    private void apply(RequestRun run) {
+        if (run.count > 0) {
+            // Not with the lookahead, which may have run before the results that freed them.
+            orders.expect(run);
+            desk.onRequests(run.requests, run.count, batch.bytes(), batchTimeMs);
+        }
+        if (run.shedStart != 0) {
+            shed.begin(run.shedStart, run.end);
+        } else if (run.otherItem < run.end) {
+            onOtherItem(run.otherItem);
+        }
+        position = run.endsLate
+                ? late.applyAfter(run.requests[run.count - 1], batch, run.end, batchTimeMs, tick.batchMs())
+                : run.end;
     }
 
     private void onOtherItem(int at) {
@@ -90,7 +102,9 @@ public final class BatchDispatcher {
             venue.count(VenueTable.SKIPPED_ITEMS);
             return;
         }
-        if (submission.kind != Submission.Kind.REQUEST) {
+        if (submission.kind == Submission.Kind.SHED) {
+            venue.count(VenueTable.SKIPPED_ITEMS);
+        } else if (submission.kind != Submission.Kind.REQUEST) {
             sessions.onItem(submission);
         } else if (RequestRun.isUnknown(submission, venue)) {
             venue.count(VenueTable.SKIPPED_ITEMS);

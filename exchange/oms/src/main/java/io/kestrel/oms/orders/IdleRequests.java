@@ -12,8 +12,8 @@ import io.kestrel.state.Pool;
 
 /**
  * Limits the requests that cost an account nothing: those that freeze no funds and take no order's row. An account that
- * is stopped, has no funds or has a rate limit gets a small allowance of them, and nobody gets any while too many requests
- * wait for matching. The first cancel of an open order is exempt.
+ * is stopped, has no funds or has a rate limit gets a small allowance of them, and so do shed requests, which take no turns.
+ * Nobody gets any while too many requests wait for matching. The first cancel of an open order is exempt.
  */
 final class IdleRequests {
     static final int PER_SECOND = 100;
@@ -38,6 +38,7 @@ final class IdleRequests {
 
     Outcome admitCancel(Incoming request, int group, long timeMs) {
         boolean usual = account.openOrders() != 0
+                && !request.shed
                 && !account.isStopped()
                 && !state.limits.mayApplyTo(account)
                 && state.sent.waiting(group) < state.capacities.of(Capacity.WAITING_REQUESTS);
@@ -60,14 +61,14 @@ final class IdleRequests {
             return Outcome.OVERLOADED;
         }
         int rate = state.limits.ordersPerSecond(slot);
-        if (rate == 0 && !account.isStopped() && !state.holdings.areEmpty(slot)) {
+        if (rate == 0 && !request.shed && !account.isStopped() && !state.holdings.areEmpty(slot)) {
             return Outcome.ACCEPTED;
         }
         long second = timeMs / Limits.SECOND_MS;
         long count =
                 accounts.extra(slot, Accounts.IDLE_SECOND) == second ? accounts.extra(slot, Accounts.IDLE_COUNT) : 0;
         if (count >= Math.max(PER_SECOND, rate) + (long) mayCancel) {
-            return Outcome.RATE_LIMITED;
+            return request.shed ? Outcome.OVERLOADED : Outcome.RATE_LIMITED;
         }
         accounts.setExtra(slot, Accounts.IDLE_SECOND, second);
         accounts.setExtra(slot, Accounts.IDLE_COUNT, count + 1);

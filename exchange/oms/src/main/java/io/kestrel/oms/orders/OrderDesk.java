@@ -47,6 +47,9 @@ final class OrderDesk {
         if (request.isLateAt(tick.batchMs())) {
             return Outcome.EXPIRED;
         }
+        if (request.shed) {
+            return Outcome.OVERLOADED;
+        }
         if (account.isStopped()) {
             return Outcome.ACCOUNT_STOPPED;
         }

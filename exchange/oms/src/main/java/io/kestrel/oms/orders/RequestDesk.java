@@ -130,7 +130,7 @@ public final class RequestDesk {
     private Outcome changeOrders(Incoming request, int group, long timeMs) {
         if (!venue.hasRules2()) {
             return Outcome.ACCEPTED;
-        } else if (request.isLateAt(state.tick.batchMs()) && idle.wouldMiss(request)) {
+        } else if ((request.shed || request.isLateAt(state.tick.batchMs())) && idle.wouldMiss(request)) {
             return Outcome.NOT_OPEN;
         } else if (request.action() == Incoming.CANCEL) {
             return idle.admitCancel(request, group, timeMs);

@@ -6,6 +6,7 @@ import io.kestrel.oms.runs.Run;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
@@ -19,6 +20,9 @@ public final class RequestRun extends Run {
 
     /** Where the other item starts, or {@link #end} if there is none. */
     public int otherItem;
+
+    /** If that item sheds requests, where they start. They reach to {@link #end}, and are not decoded. Otherwise zero. */
+    public int shedStart;
 
     // How many of the requests will probably enter an order, and start a page.
     public int likelyOrders;
@@ -40,15 +44,32 @@ public final class RequestRun extends Run {
 
     @Override
     public void decode(PaddedCopy batch) {
+        decodeRequests(batch, start, batch.length());
+        int shedBytes = otherItem < end && venue.has(Feature.SHEDDING) ? shedBytesOfOtherItem(batch) : 0;
+        shedStart = shedBytes == 0 ? 0 : end;
+        end += Math.min(shedBytes, batch.length() - end);
+    }
+
+    private int shedBytesOfOtherItem(PaddedCopy batch) {
+        try {
+            submission.read(batch.reader(otherItem + 1, endOfItem(batch, otherItem)));
+            return submission.kind == Submission.Kind.SHED ? submission.shedBytes : 0;
+        } catch (MalformedException e) {
+            return 0;
+        }
+    }
+
+    /** Reads a part of a batch, in which nothing is shed. */
+    public void decodeRequests(PaddedCopy batch, int from, int limit) {
         count = 0;
-        end = start;
+        end = from;
         while (true) {
-            otherItem = end = readUsualRequests(batch);
-            if (count == MESSAGES || endsLate || end == batch.length()) {
+            otherItem = end = readUsualRequests(batch, limit);
+            if (count == MESSAGES || endsLate || end == limit) {
                 return;
             }
-            // An item that claims more than is left takes the rest of the batch with it.
-            end = Math.min(endOfItem(batch, otherItem), batch.length());
+            // An item that claims more than is left takes the rest with it.
+            end = Math.min(endOfItem(batch, otherItem), limit);
             if (!readUnusualRequest(batch, otherItem)) {
                 return;
             }
@@ -61,9 +82,8 @@ public final class RequestRun extends Run {
     }
 
     /** Returns where the first item that it has not taken starts. */
-    private int readUsualRequests(PaddedCopy batch) {
+    private int readUsualRequests(PaddedCopy batch, int length) {
         byte[] bytes = batch.bytes();
-        int length = batch.length();
         int at = end;
         int size = count;
         int prefixBits = venue.hasRules5() ? Request.HAS_DEADLINE : 0;

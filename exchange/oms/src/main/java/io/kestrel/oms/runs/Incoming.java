@@ -25,6 +25,9 @@ public final class Incoming extends FlatRequest {
     /** Where its prefix starts, or would. */
     public int prefixStart;
 
+    /** Whether its gateway has {@linkplain io.kestrel.protocol.Submission#shed shed} it. */
+    public boolean shed;
+
     // The key of a request that a broker has sent.
     public int brokerFirst;
     public int brokerLast;

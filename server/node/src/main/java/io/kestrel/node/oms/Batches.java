@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /**
@@ -30,12 +31,17 @@ final class Batches {
     private static final long MOST_EXTRA_GAP_NS = 2_000_000;
 
     /**
-     * Receipts and results wait behind the requests that are in the log, and only a window of them can be on its way. So while applying is
-     * the limit, further requests wait here, where gateways take turns. See journal/deadlines.md.
+     * Receipts and results wait behind the requests that are in the log. So while applying is the limit, the log gets only what takes this long
+     * to apply, beyond the round trips of its commit and its digests. Further requests wait here, where gateways take turns. See journal/shedding.md.
      */
+    private static final long UNAPPLIED_NS = 4_000_000;
+
+    private static final int LEAST_UNAPPLIED_BYTES = 2 * ENTRY_BYTES;
+
+    /** Only a window of results can be on its way. */
     private static final int MOST_UNAPPLIED_BYTES = NodeMessage.Subscribe.WINDOW_BYTES / 2;
 
-    private record Part(CallerSession gateway, int bytes) {}
+    private record Part(CallerSession gateway, int bytes, int waitedMs) {}
 
     private final Platform platform;
     private final Leadership replica;
@@ -81,12 +87,12 @@ final class Batches {
         DirectBuffer items = submit.batch();
         gateway.charge(items.capacity());
         if (waiting.isEmpty() && hasRoom()) {
-            pass(gateway, items);
+            pass(gateway, items, 0);
         } else {
             if (gateway.batches.isEmpty()) {
                 waiting.addLast(gateway);
             }
-            gateway.batches.addLast(Writer.copyOf(items));
+            gateway.batches.addLast(new CallerSession.WaitingBatch(Writer.copyOf(items), platform.nanoTime()));
         }
     }
 
@@ -94,7 +100,8 @@ final class Batches {
     void poll(long nowNs) {
         while (!waiting.isEmpty() && hasRoom()) {
             CallerSession gateway = waiting.removeFirst();
-            pass(gateway, gateway.batches.removeFirst());
+            CallerSession.WaitingBatch batch = gateway.batches.removeFirst();
+            pass(gateway, batch.items(), (int) TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNs - batch.arrivedNs())));
             if (!gateway.batches.isEmpty()) {
                 waiting.addLast(gateway);
             }
@@ -131,7 +138,12 @@ final class Batches {
     }
 
     private boolean hasRoom() {
-        return (unappliedBytes < MOST_UNAPPLIED_BYTES || replica.isCaughtUp()) && input.isOpen();
+        return (unappliedBytes < unappliedLimitBytes() || replica.isCaughtUp()) && input.isOpen();
+    }
+
+    private long unappliedLimitBytes() {
+        long bytes = replica.bytesAppliedIn(UNAPPLIED_NS + 2 * proposer.usualCommitNs());
+        return Math.max(LEAST_UNAPPLIED_BYTES, Math.min(MOST_UNAPPLIED_BYTES, bytes));
     }
 
     /** Proposes all that has been let in. */
@@ -145,11 +157,11 @@ final class Batches {
         entry.clear();
     }
 
-    private void pass(CallerSession gateway, DirectBuffer batch) {
+    private void pass(CallerSession gateway, DirectBuffer batch, int waitedMs) {
         input.onPassed(batch.capacity());
         unappliedBytes += batch.capacity();
         entry.bytes(batch);
-        parts.add(new Part(gateway, batch.capacity()));
+        parts.add(new Part(gateway, batch.capacity(), waitedMs));
         // An item that is cut short would run on into the next gateway's batch.
         if (entry.length() >= ENTRY_BYTES || Block.countIn(batch) < 0) {
             propose();
@@ -160,7 +172,10 @@ final class Batches {
         for (Part part : proposed) {
             unappliedBytes -= part.bytes;
             part.gateway.onAnswered(part.bytes);
-            confirmations.onSubmitted(part.gateway, part.bytes, clock::confirmation);
+            confirmations.onSubmitted(
+                    part.gateway,
+                    part.bytes,
+                    bytes -> clock.confirmation(bytes).afterWaiting(part.waitedMs, input.takesShed()));
         }
         for (Applied.End end : applied.ends()) {
             if (end.stream().startsWith("orders-")) {

@@ -3,6 +3,7 @@ package io.kestrel.node.oms;
 import io.kestrel.node.routes.Pressures;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Streams;
@@ -47,6 +48,7 @@ final class InputControl {
     private long heldUntilNs;
     private List<Integer> matchingGroups = List.of();
     private boolean backlogged;
+    private boolean takesShed;
 
     /** The bytes of batches that may still pass. It runs down only while the group's disks, or its requests stream, are full. */
     private long roomBytes = Long.MAX_VALUE;
@@ -84,6 +86,10 @@ final class InputControl {
                 && !replica.isLogFull();
     }
 
+    boolean takesShed() {
+        return takesShed;
+    }
+
     /** One stalled matching group must not stop the others, so it alone closes nothing. */
     private boolean isBacklogged(OmsMachine oms) {
         for (int i = 0; i < matchingGroups.size(); i++) {
@@ -97,6 +103,7 @@ final class InputControl {
     /** Call it whenever the machine is at rest. */
     void poll(OmsMachine oms, long nowNs) {
         backlogged = isBacklogged(oms);
+        takesShed = Feature.SHEDDING.isIn(oms.rules().started());
         if (term != replica.term()) {
             term = replica.term();
             ledNs = nowNs;

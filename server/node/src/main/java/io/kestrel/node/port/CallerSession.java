@@ -47,8 +47,11 @@ public final class CallerSession {
     public final List<Feed> feeds = new ArrayList<>();
     public final Map<Long, AccountFeed> accountFeeds = new LinkedHashMap<>();
 
+    /** The items are a copy. */
+    public record WaitingBatch(DirectBuffer items, long arrivedNs) {}
+
     /** A gateway's batches that are waiting for room in the log. */
-    public final Deque<DirectBuffer> batches = new ArrayDeque<>();
+    public final Deque<WaitingBatch> batches = new ArrayDeque<>();
 
     long heardNs;
     boolean watching;

@@ -58,7 +58,9 @@ public final class Figures {
             disruptions.add(Disruption.of(findings.record(), fault.tapeUs(), nextUs, untilUs, normalUs));
         }
         silenceUs = Disruption.silenceUs(findings.record(), fromUs, Long.MAX_VALUE);
-        surge = Optional.of(benchmark.workload().surge()).filter(any -> !any.equals(Surge.NONE)).map(findings.record()::costOf);
+        surge = Optional.of(benchmark.workload().surge())
+                .filter(any -> !any.equals(Surge.NONE))
+                .map(findings.record()::costOf);
         cores = findings.cpu().cores(fromUs, untilUs);
     }
 

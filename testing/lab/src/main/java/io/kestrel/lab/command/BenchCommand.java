@@ -94,7 +94,8 @@ final class BenchCommand implements Callable<Integer> {
             int length = warmUp + seconds;
             int chosenRate = rate != null ? rate : Benchmark.rateFor(HostResources.local(), length);
             Benchmark benchmark = new Benchmark(
-                    workload.toWorkload(chosenRate, length, warmUp / 2, config.instruments(), config.accounts()).with(surge == null ? Surge.NONE : Surge.parse(surge, warmUp)),
+                    workload.toWorkload(chosenRate, length, warmUp / 2, config.instruments(), config.accounts())
+                            .with(surge == null ? Surge.NONE : Surge.parse(surge, warmUp)),
                     warmUp,
                     resting,
                     faults(config));

@@ -11,7 +11,15 @@ import java.util.stream.IntStream;
  * @param hot whether instrument 1 gets 90% of the new orders
  */
 public record Workload(
-        Mix mix, int rate, int seconds, int rampSeconds, int instruments, int accounts, boolean hot, long seed, Surge surge) {
+        Mix mix,
+        int rate,
+        int seconds,
+        int rampSeconds,
+        int instruments,
+        int accounts,
+        boolean hot,
+        long seed,
+        Surge surge) {
     public static final int MAX_INSTRUMENTS = 100_000;
     public static final int MAX_ACCOUNTS = 4_000_000;
 
@@ -50,7 +58,8 @@ public record Workload(
         Bounds.require("the number of instruments", instruments, 1, MAX_INSTRUMENTS);
         Bounds.require("the number of accounts", accounts, 2, MAX_ACCOUNTS);
         Bounds.require("the surge's last second", surge.endSecond(), 0, seconds);
-        Bounds.require("the surge's rate", surge.rate(), 0, (Tape.MAX_ROWS - rate * seconds) / Math.max(1, surge.seconds()));
+        Bounds.require(
+                "the surge's rate", surge.rate(), 0, (Tape.MAX_ROWS - rate * seconds) / Math.max(1, surge.seconds()));
     }
 
     public Workload(

@@ -92,8 +92,9 @@ final class SimComputeWorker implements ComputeWorker {
     }
 
     private void runNext() {
+        Job job = jobs.remove();
         busyUntilNs = Math.max(busyUntilNs, world.nowNs())
-                + process.runAside(jobs.remove())
+                + process.host().compute(() -> process.runAside(job))
                 + process.random().nextLong(LONGEST_JOB_NS);
     }
 }

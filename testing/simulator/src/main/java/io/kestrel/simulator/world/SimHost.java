@@ -8,6 +8,7 @@ import io.kestrel.platform.Scratchpad;
 import io.kestrel.platform.ThreadTimes;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,8 @@ public final class SimHost {
     private boolean clockHasJumped;
     private boolean hasBeenSlow;
     private long stepNs;
+    private int computingSlowdown = 1;
+    private boolean computing;
     private int writesUntilHalt;
     private boolean haltCutsPower;
 
@@ -219,8 +222,22 @@ public final class SimHost {
         return index;
     }
 
+    /** A step of a compute worker, such as the applying thread, takes this many times as long as another. */
+    public void setComputingSlowdown(int times) {
+        computingSlowdown = times;
+    }
+
+    long compute(LongSupplier job) {
+        computing = true;
+        try {
+            return job.getAsLong();
+        } finally {
+            computing = false;
+        }
+    }
+
     long stepNs() {
-        return stepNs;
+        return computing ? stepNs * computingSlowdown : stepNs;
     }
 
     boolean isPowered() {

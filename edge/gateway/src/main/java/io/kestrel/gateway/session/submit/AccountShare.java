@@ -38,6 +38,9 @@ public final class AccountShare {
     /** A trader who was sent away and comes back may know no other gateway, and is left alone for this long. */
     private static final long STAY_NS = 60 * SECOND_NS;
 
+    /** Shed requests have been answered after this long. */
+    private static final long SHED_ANSWER_NS = 5 * SECOND_NS;
+
     private final Platform platform;
     private final Allowance logons;
     private final Allowance waste;
@@ -49,6 +52,7 @@ public final class AccountShare {
     private long countedNs;
     private long uncountedBytes;
     private long staysUntilNs;
+    private long shedNs;
 
     public AccountShare(Platform platform, long retentionBytes) {
         this(platform, retentionBytes, 1, 1);
@@ -63,6 +67,7 @@ public final class AccountShare {
         this.requests = new Allowance(platform.nanoTime(), burstNs, (long) (slowdown * MOST_REQUEST_DEBT_NS));
         this.countedNs = platform.nanoTime();
         this.staysUntilNs = countedNs;
+        this.shedNs = countedNs - SHED_ANSWER_NS;
         this.platform = platform;
         this.logons = new Allowance(platform.nanoTime(), 2 * SECOND_NS, SECOND_NS);
         this.waste = new Allowance(platform.nanoTime(), 5 * SECOND_NS, 2 * SECOND_NS);
@@ -105,11 +110,16 @@ public final class AccountShare {
         staysUntilNs = nowNs + STAY_NS;
     }
 
-    /** To slow a trader for being late would only make its next requests later, cancels included. */
-    public static boolean isWaste(Report numbered) {
+    void onShed(long nowNs) {
+        shedNs = nowNs;
+    }
+
+    /** To slow a trader for being late or shed would only make its next requests later, cancels included. */
+    boolean isWaste(Report numbered) {
         return numbered.kind == Report.Kind.REFUSED
                 && numbered.outcome != Outcome.EXPIRED
-                && numbered.outcome != Outcome.NOT_OPEN;
+                && numbered.outcome != Outcome.NOT_OPEN
+                && !(numbered.outcome == Outcome.OVERLOADED && platform.nanoTime() - shedNs < SHED_ANSWER_NS);
     }
 
     /** Both reports of a request repeat it. */

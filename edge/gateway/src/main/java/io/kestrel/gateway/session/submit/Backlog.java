@@ -2,6 +2,7 @@ package io.kestrel.gateway.session.submit;
 
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
 import org.agrona.DirectBuffer;
 
@@ -37,6 +38,13 @@ final class Backlog {
         return moved;
     }
 
+    /** The same, behind an item that sheds them. */
+    int shedTo(Writer batch, int wantedBytes) {
+        int bytes = endOfItems(items.view(), taken, wantedBytes) - taken;
+        Submission.shed(batch, bytes);
+        return moveTo(batch, bytes);
+    }
+
     /** Zero if there is no request, or it has none. */
     long firstDeadlineMs(Reader scratch, Request request) {
         return bytes() == 0 ? 0 : deadlineAt(items.view(), taken, scratch, request);
@@ -62,11 +70,11 @@ final class Backlog {
         return request.deadlineMs;
     }
 
-    /** Where a run of whole items ends that has at least {@code wantedBytes}, or all that are left. */
+    /** Where a run of whole items ends that has at least {@code wantedBytes}, or all that are left. Shed ones stay with their mark. */
     static int endOfItems(DirectBuffer items, int start, int wantedBytes) {
         int end = start;
         while (end < items.capacity() && end - start < wantedBytes) {
-            end += 1 + (items.getByte(end) & 0xFF);
+            end += 1 + (items.getByte(end) & 0xFF) + Submission.shedBytesAt(items, end);
         }
         return end;
     }

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.RemoteClock;
+import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
@@ -32,11 +33,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Requests that are past their deadlines are mostly only refused, and at an equal share a busy trader's cancels would wait behind
  * them for ever longer. So they have a line of their own, the oldest first, which has a long turn after each of the other line's.
+ * In an {@link Overload}, a heavy trader's backlog joins that line without waiting for any deadline, and is {@linkplain Submission#shed shed}.
  */
 public final class Submitter implements GroupLink.Listener {
-    private static final int BATCH_BYTES = 64 << 10;
+    private static final int BATCH_BYTES = 16 << 10;
     private static final int TURN_BYTES = 256;
-    private static final int WINDOW_BYTES = NodeMessage.Submit.WINDOW_BYTES - Writer.MAX_MESSAGE_BYTES - TURN_BYTES;
+    private static final int WINDOW_BYTES = NodeMessage.Submit.WINDOW_BYTES - 2 * Writer.MAX_MESSAGE_BYTES - TURN_BYTES;
     private static final int CONTROL_BYTES = 4 << 20;
     /** A trader's next round starts once all before its last round is confirmed, so it has at most two in the window. */
     private static final int ROUND_BYTES = NodeMessage.Submit.WINDOW_BYTES / 64;
@@ -59,6 +61,9 @@ public final class Submitter implements GroupLink.Listener {
 
     private static final int PAUSE_BYTES = 4 << 10;
 
+    /** A trader that is being shed is read on, since its cancels are further back. */
+    private static final int SHED_PAUSE_BYTES = 256 << 10;
+
     private static final int RESUME_BELOW_TOTAL_BYTES = 8 << 20;
     private static final int RESUMES_PER_CYCLE = 32;
     private static final int MAX_TOTAL_BYTES = 128 << 20;
@@ -75,6 +80,8 @@ public final class Submitter implements GroupLink.Listener {
     private final GroupLink link;
     private final long gapNs;
     private final int batchLimitBytes;
+    private final Overload overload;
+    private final Window window = new Window(WINDOW_BYTES);
     private final Writer batch = new Writer();
     private final Unconfirmed unconfirmed = new Unconfirmed();
     private final Backlog control = new Backlog();
@@ -91,11 +98,13 @@ public final class Submitter implements GroupLink.Listener {
     private long era;
     private long polledNs;
     private boolean lateIsNext;
+    private boolean waitsForWindow;
     private int backlogBytes;
     /** The backlogs of traders who have left. They count apart, so that they keep nobody else paused. */
     private int leftBytes;
 
     private long sentNs;
+    private long shedRuns;
 
     public Submitter(Platform platform, List<Member> members, Key key, int logSegmentBytes, int gateways) {
         this.platform = platform;
@@ -103,6 +112,8 @@ public final class Submitter implements GroupLink.Listener {
         this.sentNs = platform.nanoTime() - gapNs;
         this.link = new GroupLink(platform, members, key, this);
         this.batchLimitBytes = Math.min(BATCH_BYTES, logSegmentBytes / 4);
+        this.polledNs = platform.nanoTime();
+        this.overload = new Overload(polledNs);
     }
 
     /** Where logins, disconnects and leases are appended. They go ahead of every backlog. */
@@ -150,6 +161,7 @@ public final class Submitter implements GroupLink.Listener {
         out.add(Metric.QUEUE_BYTES, "backlog", backlogBytes + leftBytes);
         out.add(Metric.QUEUE_BYTES, "logons", control.bytes());
         out.add(Metric.QUEUE_ITEMS, "backlogged_traders", turns.size() + late.size() + held.size());
+        out.add(Metric.SHED_RUNS, shedRuns);
     }
 
     public Lane lane(long session, Pausable port, AccountShare share, LongSupplier answeredRequest) {
@@ -159,6 +171,7 @@ public final class Submitter implements GroupLink.Listener {
     public void poll(long nowNs) {
         polledNs = nowNs;
         link.poll(nowNs);
+        overload.poll(nowNs, waitsForWindow, unconfirmed);
         while (control.bytes() > 0 && hasRoom()) {
             control.moveTo(batch, TURN_BYTES);
             sendIfFull();
@@ -171,6 +184,7 @@ public final class Submitter implements GroupLink.Listener {
             lateIsNext = !isLate;
             (isLate ? late.remove() : turns.remove()).takeTurn(isLate ? LATE_TURN_BYTES : TURN_BYTES);
         }
+        waitsForWindow = !(turns.isEmpty() && late.isEmpty());
 
         if (batch.length() > 0 && nowNs - sentNs >= gapNs) {
             sentNs = nowNs;
@@ -195,6 +209,8 @@ public final class Submitter implements GroupLink.Listener {
         }
         if (message instanceof NodeMessage.Submitted submitted) {
             unconfirmed.confirm(submitted.bytes(), platform.nanoTime());
+            overload.onConfirmed(submitted, platform.nanoTime());
+            window.onConfirmed(submitted.bytes(), submitted.waitedMs(), overload.isNear(), unconfirmed);
             if (unconfirmed.hasTimedAny()
                     && !clock.onConfirmed(submitted, unconfirmed.confirmedSentNs(), platform.nanoTime())) {
                 onTimeLost();
@@ -241,7 +257,7 @@ public final class Submitter implements GroupLink.Listener {
     }
 
     private boolean hasRoom() {
-        return unconfirmed.bytes() + batch.length() < WINDOW_BYTES;
+        return window.hasRoom(unconfirmed.bytes() + batch.length());
     }
 
     private void sendIfFull() {
@@ -268,6 +284,7 @@ public final class Submitter implements GroupLink.Listener {
         private final AccountShare share;
         private final LongSupplier answeredRequest;
         private final Backlog backlog = new Backlog();
+        private final Lag lag = new Lag(overload, polledNs);
         private long session;
         private int roundLeftBytes;
 
@@ -280,8 +297,10 @@ public final class Submitter implements GroupLink.Listener {
         /** Whether it is in {@link #turns}, {@link #late} or {@link #held}. */
         private boolean queued;
 
-        /** Of its oldest request, as of when it was queued. */
+        /** Of its oldest request, as of when it was queued. For a turn that sheds, it is that moment. */
         private long firstDeadlineMs;
+
+        private boolean turnSheds;
 
         private boolean paused;
         private boolean awaitsResume;
@@ -305,7 +324,7 @@ public final class Submitter implements GroupLink.Listener {
         /** Returns false if paused traders have had more read from them than a gateway will hold. */
         public boolean submit(Request request) {
             share.onClientOrderId(request.clientOrderId.length());
-            if (!queued && turns.isEmpty() && hasRoom() && hasRound()) {
+            if (!queued && turns.isEmpty() && !lag.isBeingShed(polledNs) && hasRoom() && hasRound()) {
                 int before = batch.length();
                 Submission.request(batch, session, request);
                 roundLeftBytes -= batch.length() - before;
@@ -316,15 +335,29 @@ public final class Submitter implements GroupLink.Listener {
                 return false;
             }
             int before = backlog.bytes();
+            if (before == 0) {
+                lag.onBacklog(polledNs);
+            }
             Submission.request(backlog.tail(), session, request);
             count(backlog.bytes() - before);
             if (!queued) {
                 queue();
             }
-            if (backlog.bytes() > PAUSE_BYTES) {
+            if (backlog.bytes() > PAUSE_BYTES && !isReadOn()) {
                 pause();
             }
             return true;
+        }
+
+        private boolean isReadOn() {
+            return lag.isBeingShed(polledNs)
+                    && backlog.bytes() < SHED_PAUSE_BYTES
+                    && backlogBytes < RESUME_BELOW_TOTAL_BYTES;
+        }
+
+        /** Whether a numbered report is a refusal that the trader should be slowed for. */
+        public boolean isWaste(Report numbered) {
+            return share.isWaste(numbered);
         }
 
         public void onWaste() {
@@ -382,7 +415,7 @@ public final class Submitter implements GroupLink.Listener {
                 long grownBytes =
                         Math.min(MOST_ROUND_BYTES, share.weight() * unconfirmed.roundTripNs() / ROUND_TRIP_NS_PER_BYTE);
                 // A round trip that is long because the window is filling would feed on larger rounds.
-                boolean roomy = unconfirmed.bytes() < WINDOW_BYTES / 4;
+                boolean roomy = window.isRoomy(unconfirmed.bytes());
                 roundLeftBytes = grownBytes > ROUND_BYTES && roomy && share.isAmple() ? (int) grownBytes : ROUND_BYTES;
                 roundStart = everSubmittedBytes();
                 cheapLeftBytes = share.savedRequests() * CHEAP_BYTES_PER_REQUEST;
@@ -395,14 +428,48 @@ public final class Submitter implements GroupLink.Listener {
             if (queued && !hasRound()) {
                 held.add(this);
             } else if (queued) {
-                firstDeadlineMs = backlog.firstDeadlineMs(head, prefix);
-                (firstDeadlineMs != 0 && firstDeadlineMs < clock.timeAt(polledNs) ? late : turns).add(this);
+                turnSheds = hasBacklog() && cheapLeftBytes > 0 && lag.isOverdue(backlog.bytes(), polledNs);
+                firstDeadlineMs = turnSheds ? clock.timeAt(polledNs) : backlog.firstDeadlineMs(head, prefix);
+                boolean isLate = firstDeadlineMs != 0 && firstDeadlineMs < clock.timeAt(polledNs);
+                (turnSheds || isLate ? late : turns).add(this);
             }
         }
 
-        /** It goes on beyond the usual size only with late requests. */
         private void takeTurn(int mostBytes) {
+            if (turnSheds && hasBacklog()) {
+                shed(mostBytes);
+            } else {
+                serve(mostBytes);
+                lag.onTurn();
+            }
+            queued = false;
+            if (backlog.bytes() > 0) {
+                queue();
+            } else if (onEmpty != null && !closed) {
+                onEmpty.run();
+            } else if (paused && !awaitsResume) {
+                awaitsResume = true;
+                drained.add(this);
+            }
+        }
+
+        private void shed(int mostBytes) {
+            int roomBytes = Math.min(batchLimitBytes, WINDOW_BYTES - unconfirmed.bytes()) - batch.length();
+            int moved = backlog.shedTo(batch, (int) Math.min(cheapLeftBytes, Math.min(mostBytes, roomBytes)));
+            count(-moved);
+            cheapLeftBytes -= moved;
+            roundLeftBytes -= 1 + moved / STALE_PARTS;
+            window.onShed(moved, everSubmittedBytes());
+            lag.onShed(polledNs);
+            share.onShed(polledNs);
+            shedRuns++;
+            sendIfFull();
+        }
+
+        /** It goes on beyond the usual size only with late requests, or in an overload for a broker, whose share is that of several accounts. */
+        private void serve(int mostBytes) {
             int turnLeftBytes = mostBytes;
+            int shareLeftBytes = overload.isOn() ? share.weight() * TURN_BYTES : 0;
             int moved;
             int staleBytes;
             do {
@@ -413,17 +480,12 @@ public final class Submitter implements GroupLink.Listener {
                 count(-moved);
                 roundLeftBytes -= moved - staleBytes + staleBytes / STALE_PARTS;
                 turnLeftBytes -= moved;
+                shareLeftBytes -= moved;
                 sendIfFull();
-            } while (staleBytes == moved && moved > 0 && turnLeftBytes > 0 && roundLeftBytes > 0 && hasRoom());
-            queued = false;
-            if (backlog.bytes() > 0) {
-                queue();
-            } else if (onEmpty != null && !closed) {
-                onEmpty.run();
-            } else if (paused && !awaitsResume) {
-                awaitsResume = true;
-                drained.add(this);
-            }
+            } while (((staleBytes == moved && turnLeftBytes > 0) || shareLeftBytes > 0)
+                    && moved > 0
+                    && roundLeftBytes > 0
+                    && hasRoom());
         }
 
         private void pause() {
@@ -437,6 +499,7 @@ public final class Submitter implements GroupLink.Listener {
             awaitsResume = false;
             if (!closed && !queued) {
                 paused = false;
+                lag.onResumed(polledNs);
                 port.pauseReads(false);
             }
         }

@@ -40,6 +40,7 @@ class SubmitterTest {
     private long roundTripNs = 2 * MILLIS;
     private long requestNs = 2_000;
     private long deadlineMs;
+    private boolean takesShed;
     private long busyUntilNs;
     private @Nullable Platform gateway;
     private @Nullable Submitter submitter;
@@ -128,6 +129,92 @@ class SubmitterTest {
         assertThat(light.worstWaitMs()).isLessThan(1_000);
         assertThat(traders)
                 .allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(5_000));
+    }
+
+    @Test
+    void atThriceCapacityTheHeavyAreShedAndNobodyWaitsLong() {
+        double capacity = offerAfterSomeCalm(3);
+        double share = equalShare(capacity);
+        trade(2);
+        assertThat(traders)
+                .allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(1_500));
+        traders.forEach(Trader::forgetWaits);
+        long servedBefore = served();
+
+        trade(4);
+
+        assertThat(traders)
+                .allSatisfy(trader -> assertThat(trader.worstWaitMs()).isLessThan(250));
+        assertThat((served() - servedBefore) / 4.0).isGreaterThan(0.8 * capacity);
+        assertThat(traders)
+                .filteredOn(trader -> trader.rate < 0.7 * share)
+                .isNotEmpty()
+                .allMatch(trader -> trader.shed == 0);
+
+        requestNs /= 6;
+        trade(1);
+        long refused = traders.stream().mapToLong(trader -> trader.shed).sum();
+        trade(1);
+        assertThat(traders.stream().mapToLong(trader -> trader.shed).sum()).isEqualTo(refused);
+    }
+
+    @Test
+    void aBurstIsNotShed() {
+        offerAfterSomeCalm(3);
+        trade(0.7);
+        requestNs /= 100;
+        trade(2);
+
+        assertThat(traders).anyMatch(trader -> trader.worstWaitMs() > 500).allMatch(trader -> trader.shed == 0);
+    }
+
+    @Test
+    void norIsWhatPilesUpInAFailover() {
+        offerAfterSomeCalm(0.75);
+        busyUntilNs = world.nowNs() + SECONDS;
+        trade(6);
+
+        assertThat(traders).anyMatch(trader -> trader.worstWaitMs() > 2_000).allMatch(trader -> trader.shed == 0);
+    }
+
+    @Test
+    void norIsOneTradersFloodWhileTheVenueHasRoom() {
+        takesShed = true;
+        Trader flood = new Trader(1_000_000);
+        requestNs = 500;
+
+        trade(7);
+
+        assertThat(flood.worstWaitMs()).isGreaterThan(1_000);
+        assertThat(flood.shed).isZero();
+    }
+
+    @Test
+    void norIsAnythingUnderEarlierRules() {
+        offerAfterSomeCalm(3);
+        takesShed = false;
+        trade(3);
+
+        assertThat(traders).allMatch(trader -> trader.shed == 0);
+    }
+
+    /** The rates follow the generator's law, but for a few light traders. Returns the capacity. */
+    private double offerAfterSomeCalm(double timesCapacity) {
+        takesShed = true;
+        IntStream.rangeClosed(1, 125).forEach(rank -> new Trader(24_000 / Math.pow(rank, 0.7)));
+        IntStream.rangeClosed(1, 10).forEach(rank -> new Trader(40 * rank));
+        requestNs = 500;
+        trade(5);
+        requestNs = (long) (timesCapacity
+                * SECONDS
+                / traders.stream().mapToDouble(trader -> trader.rate).sum());
+        return (double) SECONDS / requestNs;
+    }
+
+    private long served() {
+        return traders.stream()
+                .mapToLong(trader -> trader.applied - trader.shed)
+                .sum();
     }
 
     @Test
@@ -259,7 +346,7 @@ class SubmitterTest {
         return left / sharing;
     }
 
-    private void trade(int seconds) {
+    private void trade(double seconds) {
         for (int step = 0; step < 100 * seconds; step++) {
             for (int tenth = 0; tenth < 10; tenth++) {
                 for (int at = tenth; at < traders.size(); at += 10) {
@@ -282,18 +369,28 @@ class SubmitterTest {
                 return;
             }
             busyUntilNs = Math.max(busyUntilNs, world.nowNs());
+            int waitedMs = (int) ((busyUntilNs - world.nowNs()) / MILLIS);
+            int shedEnd = 0;
             List<Trader> senders = new ArrayList<>();
             Submission submission = new Submission();
             Reader items = new Reader().wrap(submit.batch());
             for (Reader item = new Reader(); items.nextMessage(item); ) {
-                senders.add(traders.get(submission.read(item).account - 1));
+                if (submission.read(item).kind == Submission.Kind.SHED) {
+                    shedEnd = items.position() + submission.shedBytes;
+                    continue;
+                }
+                Trader sender = traders.get(submission.account - 1);
+                senders.add(sender);
+                boolean shed = items.position() <= shedEnd;
+                sender.shed += shed ? 1 : 0;
                 boolean late = deadlineMs != 0 && submission.request.deadlineMs < busyUntilNs / MILLIS;
-                busyUntilNs += late ? requestNs / 5 : requestNs;
+                busyUntilNs += shed ? requestNs / 16 : late ? requestNs / 5 : requestNs;
             }
             int bytes = submit.batch().capacity();
             world.after(busyUntilNs + roundTripNs - world.nowNs(), () -> {
                 senders.forEach(Trader::onApplied);
-                link.send(NodeMessage.CODEC.encode(new NodeMessage.Submitted(bytes, world.nowNs() / MILLIS, 0)));
+                link.send(NodeMessage.CODEC.encode(
+                        new NodeMessage.Submitted(bytes, world.nowNs() / MILLIS, 0).afterWaiting(waitedMs, takesShed)));
             });
         }
 
@@ -312,6 +409,8 @@ class SubmitterTest {
         private final Submitter.Lane lane;
         private boolean paused;
         long applied;
+        long shed;
+        private long countedFromNs;
         private long worstWaitNs;
 
         Trader(double rate) {
@@ -343,7 +442,15 @@ class SubmitterTest {
         }
 
         void onApplied() {
-            worstWaitNs = Math.max(worstWaitNs, world.nowNs() - dueNs(++applied));
+            if (dueNs(++applied) >= countedFromNs) {
+                worstWaitNs = Math.max(worstWaitNs, world.nowNs() - dueNs(applied));
+            }
+        }
+
+        /** Only requests that are due from now on count. */
+        void forgetWaits() {
+            worstWaitNs = 0;
+            countedFromNs = world.nowNs();
         }
 
         /** Counts a request that is still waiting. */

@@ -1,0 +1,52 @@
+# Shedding in an overload
+
+## The problem
+
+At three times capacity a busy trader's cancel waited 8 to 15 s, a fifth of the capacity was served, and recovery took 10 s ([measured](overload.md)). An account's requests are decided in order,
+so a cancel waits behind its own orders, and those were refused only at their deadlines. Without a deadline they were never refused.
+
+## The decision
+
+A gateway puts one item, "shed the next n bytes", before a run of one trader's requests. Order management then treats them much as it treats late ones. The rules are in [Overload](../docs/trading/overload.md).
+
+| Option | Why not |
+| --- | --- |
+| The gateway answers by itself, as BitMEX's front does | The answer would have no number and no row, and a resend through another gateway could take effect (promise 7) |
+| The design's item, "refuse n to m", with the gateway choosing which cancels join it | The gateway would have to know which orders are open. A mistake would refuse a live cancel. Order management knows, and needs the last 64 requests decoded for the resend window anyway |
+| The requests inside the item | An item has one byte for its length, which some ten readers rely on, and a FIX request can nearly fill one alone |
+| One report for a run, which gateways expand | Two reports would share a stream ID, which is all that a broker's cursor has. Gateways and ledgers do the same work for each request either way |
+
+So the reports and the record have no new format. Earlier rules count the item as malformed and serve the requests, and the leader says in each confirmation whether it takes the item.
+
+## Telling an overload
+
+`Overload` wants a queue that has stood for a second. The design read that from the age of a gateway's oldest request. But a slow disk or a distant member makes requests old with no queue, and one trader's flood
+queues behind its own rounds while the venue is idle. So the leader says how long it kept each batch waiting, and the gateway adds whether its window was full.
+
+The pile after a failover is in the traders' sockets, where nobody can see whether it shrinks. So a stall excuses five times its length. **Wrong guess:** at first every stall did. On a host with a load average of 164,
+stalls of 0.2 s never stopped, and nothing was shed in 6 s of a surge. Only a stall that begins the queue now counts.
+
+`Lag` calls a trader heavy once it has had its equal turns for a second without catching up. That needs no estimate of the capacity or of a share.
+
+## What the model showed
+
+`SubmitterTest` has one loop, 135 traders by a power law, and a leader that serves 91,000 requests a second and refuses 16 times as fast. Three times that is offered.
+
+| Version | Worst wait of requests due after 2 s | Seen |
+| --- | --- | --- |
+| The window shrinks only once shedding has begun | Not recorded | The full window was half a second of work. While it drained nobody had a turn, so a trader at 240 requests a second was shed |
+| It shrinks once the queue has stood for 0.1 s, and a heavy trader must have had four turns | 253 ms | The light traders' wait in the first second fell from 570 ms to about 60. The window swung, since it grew on cheap bytes and then filled with dear ones |
+| **Shed bytes count a sixteenth** | Under 250 ms | |
+
+A shrunken window made the busiest wait 25 s where they had waited 22, if nothing could be shed. So it shrinks only under the seventh rules.
+
+## The leader's queue
+
+The leader let 1 MiB of requests into its log, and receipts and results waited behind them. On a slow host that was a quarter of a second for each of a trade's two passes, and the leader saw no queue of its own at all.
+The limit is now what it applies in 4 ms and two commits.
+
+A gateway's batches are cut at 16 KiB, where they were at 64. The leader gives loops their turns a batch at a time, and a slow one confirmed each loop so seldom that it looked like a stall. That was by arithmetic.
+
+## A run is no way round the turns
+
+Runs take no ordinary turns. So whatever they could carry to matching without bound, such as reduces, mass cancels and repeated cancels, gets the small allowance of `IdleRequests`. An order's first cancel is exempt.
