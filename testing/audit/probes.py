@@ -105,8 +105,8 @@ class Probes:
                     before = self._frozen(LEAVER)
                     visitor.send_requests(
                         [visitor.number("amend", instrument, price=price, quantity=total, target=orders[0])])
-                    wait_for("the amend to freeze more", lambda before=before: self._frozen(LEAVER) != before)
-                    self.record.holds.append(Hold(instrument, versions[:count], self._frozen(LEAVER)))
+                    frozen = self._await_other_frozen(visitor, before)
+                    self.record.holds.append(Hold(instrument, versions[:count], frozen))
             self._await_reports(visitor, "amended", len(versions) - 1)
             self.record.holds.append(Hold(instrument, versions[-1:], self._frozen(LEAVER)))
             visitor.ask([visitor.number("cancel_all", EVERY)])
@@ -152,6 +152,14 @@ class Probes:
                 break
         self.record.clearings.append(
             Clearing(what, account, orders, should_cancel, left, self._frozen(account), time.time() - start))
+
+    def _await_other_frozen(self, visitor, before):
+        def has_changed():
+            visitor.receive_reports(0.05)  # This also writes what is queued.
+            return self._frozen(visitor.account) != before
+
+        wait_for("the frozen funds to change", has_changed)
+        return self._frozen(visitor.account)
 
     @staticmethod
     def _await_reports(visitor, kind, count):
