@@ -56,49 +56,42 @@ final class Encoder {
         most = Long.MIN_VALUE;
     }
 
-    /** Adds {@link #BATCH_ROWS} values from an index on, or fewer if they are the row group's last. */
-    void take(long[] batch, int first, int rowCount) {
-        long low = Long.MAX_VALUE;
-        long high = Long.MIN_VALUE;
-        for (int at = first; at < first + rowCount; at++) {
-            low = Math.min(low, batch[at]);
-            high = Math.max(high, batch[at]);
-        }
+    /** Adds a column of {@link #BATCH_ROWS} rows, or of fewer if they are the row group's last. */
+    void take(long[][] batch, int rowCount, int column) {
         long bits = 0;
-        if (absent < low || absent > high) {
-            System.arraycopy(batch, first, values, count, rowCount);
-            count += rowCount;
-            least = Math.min(least, low);
-            most = Math.max(most, high);
-            bits = -1L >>> (BATCH_ROWS - rowCount);
-        } else if (low < high) {
-            bits = takePresent(batch, first, rowCount);
+        if (count > 0 || hasAny(batch, rowCount, column)) {
+            int kept = count;
+            for (int row = 0; row < rowCount; row++) {
+                long value = batch[row][column];
+                long present = ((value ^ absent) | -(value ^ absent)) >>> 63;
+                values[kept] = value;
+                kept += (int) present;
+                bits |= present << row;
+            }
+            widenRange(kept);
+            count = kept;
         }
         LONGS.set(presence, rows / Byte.SIZE, bits);
         rows += rowCount;
     }
 
-    /** Returns a bit for each value that is not null. */
-    private long takePresent(long[] batch, int first, int rowCount) {
-        long bits = 0;
-        int kept = count;
+    private boolean hasAny(long[][] batch, int rowCount, int column) {
+        long differences = 0;
         for (int row = 0; row < rowCount; row++) {
-            long value = batch[first + row];
-            long present = ((value ^ absent) | -(value ^ absent)) >>> 63;
-            values[kept] = value;
-            kept += (int) present;
-            bits |= present << row;
+            differences |= batch[row][column] ^ absent;
         }
+        return differences != 0;
+    }
+
+    private void widenRange(int end) {
         long low = least;
         long high = most;
-        for (int at = count; at < kept; at++) {
+        for (int at = count; at < end; at++) {
             low = Math.min(low, values[at]);
             high = Math.max(high, values[at]);
         }
         least = low;
         most = high;
-        count = kept;
-        return bits;
     }
 
     boolean fitsDictionary() {

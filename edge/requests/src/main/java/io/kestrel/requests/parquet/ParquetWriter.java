@@ -63,8 +63,8 @@ public final class ParquetWriter implements Closeable {
     private final ByteArrayOutputStream pages = new ByteArrayOutputStream();
     private final List<RowGroup> groups = new ArrayList<>();
 
-    /** The latest rows, a column after another. They stay in the cache. */
-    private final long[] batch;
+    /** The latest rows. They become columns while they are still in the cache. */
+    private final long[][] batch;
 
     private int batched;
     private int rows;
@@ -73,7 +73,7 @@ public final class ParquetWriter implements Closeable {
     /** It replaces any file that is there. */
     public ParquetWriter(Path path, List<Column> columns) throws IOException {
         this.columns = columns;
-        batch = new long[Encoder.BATCH_ROWS * columns.size()];
+        batch = new long[Encoder.BATCH_ROWS][columns.size()];
         var scratch = new Encoder.Scratch();
         encoders = columns.stream()
                 .map(column -> new Encoder(column.absent(), scratch))
@@ -85,10 +85,8 @@ public final class ParquetWriter implements Closeable {
     }
 
     public void add(long[] row) throws IOException {
-        for (int at = batched, column = 0; at < batch.length; at += Encoder.BATCH_ROWS) {
-            batch[at] = row[column++];
-        }
-        if (++batched == Encoder.BATCH_ROWS) {
+        System.arraycopy(row, 0, batch[batched], 0, batch[batched].length);
+        if (++batched == batch.length) {
             endBatch();
         }
         if (++rows == GROUP_ROWS) {
@@ -148,7 +146,7 @@ public final class ParquetWriter implements Closeable {
 
     private void endBatch() {
         for (int column = 0; batched > 0 && column < encoders.size(); column++) {
-            encoders.get(column).take(batch, column * Encoder.BATCH_ROWS, batched);
+            encoders.get(column).take(batch, batched, column);
         }
         batched = 0;
     }
