@@ -1,6 +1,5 @@
 package io.kestrel.protocol;
 
-import java.util.Arrays;
 import org.agrona.DirectBuffer;
 
 /**
@@ -33,13 +32,13 @@ public final class Codec<T> {
     }
 
     public Writer write(T value, Writer out) {
-        return write(value, out, shape.newest());
+        return write(value, out, Integer.MAX_VALUE);
     }
 
     /** Leaves out the fields of later versions, for a reader of version 1, which rejects them. */
     public Writer write(T value, Writer out, int version) {
-        for (int section = 1; section <= Math.min(version, shape.newest()); section++) {
-            shape.encoder().write(value, 1, section, out);
+        for (int left = shape.versionsOf(value); left != 0 && firstOf(left) <= version; left &= left - 1) {
+            shape.write(value, 1, firstOf(left), out);
         }
         return out;
     }
@@ -54,31 +53,20 @@ public final class Codec<T> {
 
     /** If the type has later fields, nothing but the value may be left in the reader. */
     public T read(Reader in) {
-        int start = in.position();
-        Object value = shape.decoder().read(new Reader[] {in}, 1);
-        return type.cast(shape.newest() > 1 && in.remaining() > 0 ? readLater(in, start, value) : value);
+        Object value = shape.read(in, 1);
+        if (!(value instanceof Shape.Unfinished begun)) {
+            return type.cast(value);
+        }
+        for (int left = begun.shape().versions & ~Shape.FIRST_VERSION;
+                left != 0 && in.remaining() > 0;
+                left &= left - 1) {
+            begun.readOn(in, firstOf(left));
+        }
+        return type.cast(begun.finish());
     }
 
-    /**
-     * Only reading a section finds its end, and a record is made with all its fields at once. So the value is read again
-     * for each later version in which its own kind has fields.
-     */
-    private Object readLater(Reader in, int start, Object first) {
-        int[] starts = {start};
-        Object value = first;
-        int later = Shapes.of(first.getClass()).versions() & ~Shape.FIRST_VERSION;
-        for (; later != 0 && in.remaining() > 0; later &= later - 1) {
-            int known = starts.length;
-            Reader[] sections = new Reader[Integer.numberOfTrailingZeros(later)];
-            for (int at = 0; at < known; at++) {
-                sections[at] = new Reader().wrap(in.buffer(), starts[at], in.position() - starts[at]);
-            }
-            Arrays.fill(sections, known, sections.length, in);
-            starts = Arrays.copyOf(starts, sections.length);
-            Arrays.fill(starts, known, starts.length, in.position());
-            value = shape.decoder().read(sections, 1);
-        }
-        return value;
+    private static int firstOf(int versions) {
+        return Integer.numberOfTrailingZeros(versions);
     }
 
     /** Decodes the value at the start of a buffer. What follows is a later version's. */
