@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import java.util.Objects;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * reads from a follower and spares the leader. All members are asked now and then where their stream ends, which needs a node's
  * key, and one that stays behind another is left, whether it is frozen, slow or cut off.
  *
+ * <p>A reader that cannot wait also reads from a second member. That is the leader if it is the nearest, since it has everything a
+ * message sooner. Where all are equally near, that gains less than its sends cost: see journal/second-follower.md.
+ *
  * <p>A move stops the stream for a round trip, so distance alone must not cause one after another. A member that is about
  * as near as any may be behind by its round trip, and a follower that is further away is not chosen.
  */
@@ -28,6 +32,12 @@ public final class NearFollower implements GroupLink.Members {
     private static final long LEAST_PROBE_GAP_NS = 10_000_000;
 
     private static final long MOST_PROBE_GAP_NS = 250_000_000;
+
+    /** The leader is read once its round trip is so much shorter than any follower's, and until it is no shorter by half of that. */
+    private static final long NEARER_NS = 500_000;
+
+    /** A subscription costs a member milliseconds, so a reader that has lost the leader makes none for one to two of these. */
+    private static final long SETTLING_NS = 1_200_000_000;
 
     /** A member that is silent need not be asked again. */
     private static final int MOST_UNANSWERED = 2;
@@ -67,6 +77,8 @@ public final class NearFollower implements GroupLink.Members {
         /** Of the last probe that it answered, or zero. */
         long roundTripNs;
 
+        final RecentLeast leastRoundTripNs = new RecentLeast();
+
         View(Link link, int rank, long nowNs) {
             this.link = link;
             this.rank = rank;
@@ -81,6 +93,8 @@ public final class NearFollower implements GroupLink.Members {
     private final Listener listener;
     private @Nullable View chosen;
     private @Nullable View second;
+    private boolean secondLeads;
+    private long settledNs;
     private long movedNs;
     private long expectedNs;
     private long probedNs;
@@ -105,6 +119,7 @@ public final class NearFollower implements GroupLink.Members {
         this.group = GroupLink.toAll(platform, members, key, this);
         this.movedNs = platform.nanoTime();
         this.probedNs = movedNs;
+        this.settledNs = movedNs;
         this.expectedNs = movedNs;
     }
 
@@ -124,7 +139,7 @@ public final class NearFollower implements GroupLink.Members {
         }
     }
 
-    /** Whether another follower keeps up too. A reader that asks both waits only for the quicker. */
+    /** Whether another member keeps up too. A reader that asks both waits only for the quicker. */
     public boolean hasSecond() {
         return second != null;
     }
@@ -197,6 +212,9 @@ public final class NearFollower implements GroupLink.Members {
         if (gone != null && gone.equals(chosen)) {
             moveTo(best(platform.nanoTime()));
         } else if (gone != null && gone.equals(second)) {
+            if (secondLeads) {
+                settledNs = platform.nanoTime() + SETTLING_NS + platform.random().nextLong(SETTLING_NS);
+            }
             dropSecond();
         }
     }
@@ -221,10 +239,13 @@ public final class NearFollower implements GroupLink.Members {
                         ? MOST_PROBE_GAP_NS
                         : Math.min(stillNs, nowNs - expectedNs) / 2;
         if (nowNs - probedNs >= Math.max(LEAST_PROBE_GAP_NS, Math.min(MOST_PROBE_GAP_NS, gapNs))) {
-            if (chosen == null || group.isLeader(chosen.link) || isSilent(chosen, nowNs)) {
+            boolean settled = nowNs - settledNs >= 0;
+            if (chosen == null || (settled && group.isLeader(chosen.link)) || isSilent(chosen, nowNs)) {
                 moveTo(best(nowNs));
             }
-            chooseSecond(nowNs);
+            if (settled || (chosen != null && chosen.unanswered == MOST_UNANSWERED)) {
+                chooseSecond(nowNs);
+            }
             probe(nowNs);
         }
     }
@@ -238,13 +259,26 @@ public final class NearFollower implements GroupLink.Members {
     }
 
     private void chooseSecond(long nowNs) {
-        if (second == null || !isFitFollower(second, nowNs)) {
+        View best = views.values().stream()
+                .filter(view -> !view.equals(chosen) && (isFitFollower(view, nowNs) || isNearestLeader(view, nowNs)))
+                .max(Comparator.<View, Boolean>comparing(view -> group.isLeader(view.link))
+                        .thenComparing(view -> view.equals(second))
+                        .thenComparingInt(view -> view.rank))
+                .orElse(null);
+        if (!Objects.equals(best, second)) {
             dropSecond();
-            second = views.values().stream()
-                    .filter(view -> !view.equals(chosen) && isFitFollower(view, nowNs))
-                    .max(Comparator.comparingInt(view -> view.rank))
-                    .orElse(null);
+            second = best;
         }
+        secondLeads = best != null && group.isLeader(best.link);
+    }
+
+    private boolean isNearestLeader(View member, long nowNs) {
+        long farNs = member.leastRoundTripNs.get() + (member.equals(second) ? NEARER_NS / 2 : NEARER_NS);
+        return group.isLeader(member.link)
+                && isFit(member, nowNs)
+                && member.leastRoundTripNs.isKnown()
+                && views.values().stream()
+                        .allMatch(other -> other.equals(member) || other.leastRoundTripNs.get() >= farNs);
     }
 
     private void dropSecond() {
@@ -271,6 +305,7 @@ public final class NearFollower implements GroupLink.Members {
         from.unanswered--;
         from.endId = endId;
         from.roundTripNs = platform.nanoTime() - from.askedNs[0];
+        from.leastRoundTripNs.add(from.roundTripNs);
         from.askedNs[0] = from.askedNs[1];
         nearNs = from.roundTripNs + STALE_NS;
         for (View view : views.values()) {
@@ -298,8 +333,11 @@ public final class NearFollower implements GroupLink.Members {
     }
 
     private boolean isFitFollower(View view, long nowNs) {
-        return !group.isLeader(view.link)
-                && nowNs - view.shunnedUntilNs >= 0
+        return !group.isLeader(view.link) && isFit(view, nowNs);
+    }
+
+    private boolean isFit(View view, long nowNs) {
+        return nowNs - view.shunnedUntilNs >= 0
                 && view.unanswered < MOST_UNANSWERED
                 && view.roundTripNs <= nearNs
                 && view.endId >= floorId;

@@ -1,5 +1,7 @@
 package io.kestrel.simulator.exchange;
 
+import java.util.HashSet;
+import java.util.Set;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -86,12 +88,7 @@ public class SecondFollowerTest {
     @Test
     void whenOneFollowerComesToLeadTheOtherIsNotToldTheAccountsAgain() {
         Seat alice = settled();
-        List<SimHost> told = new ArrayList<>();
-        floor.exchange.wiretap().listen((link, message) -> {
-            if (message instanceof NodeMessage.SubscribeAccounts && link.local().equals(floor.gatewayHost)) {
-                told.add(link.remote());
-            }
-        });
+        List<SimHost> told = subscriptions();
         for (int round = 1; round <= 6; round++) {
             SimHost old = leader();
             told.clear();
@@ -107,6 +104,66 @@ public class SecondFollowerTest {
         }
         assertThat(alice.answers).containsOnly(Outcome.ACCEPTED);
         assertThat(alice.disconnects).isEmpty();
+    }
+
+    @Test
+    void aLeaderThatIsNearerThanTheFollowersIsReadBesideOneOfThemUntilTheyAreAsNear() {
+        Seat alice = settled();
+        moveFollowersAway(alice, 30 * World.MILLIS);
+        assertThat(sourcesOf(alice)).hasSize(2).contains(leader());
+        long startNs = floor.world.nowNs();
+        trade(alice, 1);
+        assertThat(floor.world.nowNs() - startNs).isLessThan(30 * World.MILLIS);
+
+        moveFollowersAway(alice, 0);
+
+        assertThat(sourcesOf(alice)).containsExactlyInAnyOrder(follower(0), follower(1));
+    }
+
+    @Test
+    void whenThatLeaderDiesNobodyIsToldTheAccountsUntilItsSuccessorHasSettled() {
+        Seat alice = settled();
+        moveFollowersAway(alice, 2 * World.MILLIS);
+        List<SimHost> told = subscriptions();
+
+        SimHost old = leader();
+        old.crash();
+        tradeFor(alice, World.SECONDS);
+
+        assertThat(told).isEmpty();
+        old.start();
+        tradeFor(alice, 2 * World.SECONDS);
+        assertThat(told).isNotEmpty();
+        assertThat(alice.answers).containsOnly(Outcome.ACCEPTED);
+        assertThat(alice.disconnects).isEmpty();
+    }
+
+    private void moveFollowersAway(Seat seat, long delayNs) {
+        List.of(0, 1).forEach(i -> floor.world.network().delay(follower(i), floor.gatewayHost, delayNs));
+        tradeFor(seat, 5 * World.SECONDS);
+    }
+
+    private Set<SimHost> sourcesOf(Seat seat) {
+        Set<SimHost> senders = new HashSet<>();
+        floor.exchange.wiretap().listen((link, message) -> {
+            if (message instanceof NodeMessage.Picked && link.remote().equals(floor.gatewayHost)) {
+                senders.add(link.local());
+            }
+        });
+        trade(seat, 1);
+        floor.world.runFor(100 * World.MILLIS);
+        return senders;
+    }
+
+    /** The members that the gateway tells of all its accounts from now on. */
+    private List<SimHost> subscriptions() {
+        List<SimHost> told = new ArrayList<>();
+        floor.exchange.wiretap().listen((link, message) -> {
+            if (message instanceof NodeMessage.SubscribeAccounts && link.local().equals(floor.gatewayHost)) {
+                told.add(link.remote());
+            }
+        });
+        return told;
     }
 
     private void tradeFor(Seat seat, long lengthNs) {

@@ -35,7 +35,7 @@ public final class ReportSource implements NearFollower.Listener {
         return add(new Reading(this, sink, false));
     }
 
-    /** One that traders' answers wait for, and which therefore reads from two followers. */
+    /** One that traders' answers wait for, and which therefore reads from two members. */
     public Reading newLiveReading(Reading.Sink sink) {
         return add(new Reading(this, sink, true));
     }
