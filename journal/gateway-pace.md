@@ -67,3 +67,15 @@ was 1% of the samples. Neither was timed on an idle machine.
 
 With TLS, sealing and opening records are 24% of a loop's samples at 40,000/s over 5,000 connections, over half of it inside BoringSSL and probably first touches of each connection's state. So a gateway costs about a third more,
 which two loops do not have to spare at the main load. The one run at that load, with four loops on a bad host (115 s withheld), said nothing about gateways: the generator fell 5 s behind.
+
+## Three loops
+
+One run each, at 300,000/s over 40,000 connections, on a host that was slow. Cells are mean ms of the middle tenth of answers, and of the slowest 1%.
+
+| Loops of each of four gateways | Seconds withheld | Back through a gateway | Gateways' cores |
+| --- | --- | --- | --- |
+| 2 | 12, 3 | 3.55, 17.9 and 3.00, 6.9 | 7.4, 7.2 |
+| **3** | 5 | 1.68, 3.7 | 7.6 |
+
+Eight loops were 80% busy, so each entry's answers queued behind the last one's. With a gateway lost, six could not have carried the load at all. A gateway now has a loop for each 5,000 of the traders
+that it would have after such a loss. Polling every 0.24 ms, with entries 1.5 syncs apart, still filled the machine: the way in fell from 1.9 to 1.0 ms, and a trade's p99 rose to 44.

@@ -41,3 +41,21 @@ The sorter's ration was halved to 25 us a send, since it has twice the readers, 
 
 An idle loop hears of the stream's progress every 20 ms, and took each gap for a stall, so it asked all members where the stream ends about 50 times a second. It now asks four times. Its sends fell
 from about 190 a second to 25.
+
+## The leader, where it is nearest
+
+**Problem.** A follower hears of a commit one message after the leader, and its reports take another to reach a gateway in the leader's zone. That is two steps between zones in every answer.
+
+We first made the leader every loop's second source. On one machine that lost. Cells are means of the middle tenth in ms, from one run each at 300,000/s over 40,000 connections, on a slow host.
+
+| | Seconds withheld | Back through a gateway | Orders to matching | Trades to the bus |
+| --- | --- | --- | --- | --- |
+| Two followers | 12 | 3.55 | 0.20 | 0.19 |
+| The leader and a follower | 18 | 3.54 | 0.32 | 0.38 |
+
+The leader sorts before its turn's sends leave, and the way back is a queue in the gateway, which an earlier start does not shorten.
+
+**Decision.** The leader is the second source only if its least round trip, of the latest 8 to 16 probes, is 0.5 ms shorter than every follower's. Scans for missed reports stay with the follower.
+If that leader dies, the loop makes no new subscription for 1.2 to 2.4 s, for the reason of [W4](bug-w4-new-leader-clears-subscriptions.md).
+
+An answer now takes 12 steps between zones with five replicas, where it took 14. Its cost to a leader in real zones was not timed.

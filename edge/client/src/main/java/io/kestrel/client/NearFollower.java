@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import java.util.Objects;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Platform;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -213,7 +213,8 @@ public final class NearFollower implements GroupLink.Members {
             moveTo(best(platform.nanoTime()));
         } else if (gone != null && gone.equals(second)) {
             if (secondLeads) {
-                settledNs = platform.nanoTime() + SETTLING_NS + platform.random().nextLong(SETTLING_NS);
+                settledNs =
+                        platform.nanoTime() + SETTLING_NS + platform.random().nextLong(SETTLING_NS);
             }
             dropSecond();
         }

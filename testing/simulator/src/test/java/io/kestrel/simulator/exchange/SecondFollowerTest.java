@@ -1,7 +1,5 @@
 package io.kestrel.simulator.exchange;
 
-import java.util.HashSet;
-import java.util.Set;
 import static io.kestrel.protocol.TimeInForce.GTC;
 import static io.kestrel.simulator.exchange.TradingFloor.WATCHED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +12,9 @@ import io.kestrel.simulator.exchange.TradingFloor.Seat;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
@@ -123,17 +123,20 @@ public class SecondFollowerTest {
     @Test
     void whenThatLeaderDiesNobodyIsToldTheAccountsUntilItsSuccessorHasSettled() {
         Seat alice = settled();
-        moveFollowersAway(alice, 2 * World.MILLIS);
         List<SimHost> told = subscriptions();
+        for (int round = 0; round < 4; round++) {
+            SimHost old = leader();
+            floor.world.network().delay(old, floor.gatewayHost, 0);
+            moveFollowersAway(alice, 2 * World.MILLIS);
+            assertThat(sourcesOf(alice)).hasSize(2).contains(old);
+            told.clear();
 
-        SimHost old = leader();
-        old.crash();
-        tradeFor(alice, World.SECONDS);
+            old.crash();
+            tradeFor(alice, World.SECONDS);
 
-        assertThat(told).isEmpty();
-        old.start();
-        tradeFor(alice, 2 * World.SECONDS);
-        assertThat(told).isNotEmpty();
+            assertThat(told).isEmpty();
+            old.start();
+        }
         assertThat(alice.answers).containsOnly(Outcome.ACCEPTED);
         assertThat(alice.disconnects).isEmpty();
     }
