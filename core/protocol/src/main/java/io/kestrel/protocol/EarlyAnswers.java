@@ -13,7 +13,7 @@ public final class EarlyAnswers {
 
     private EarlyAnswers() {}
 
-    /** @param loginId the account's last login or end of a session is at or before this ID of the reports stream */
+    /** The account's last login or end of a session is at or before {@code loginId} in the reports stream. */
     public static void add(Writer body, int account, long loginId, long request, int group, long sequence) {
         body.varint(account).varint(loginId).varint(request).varint(group).varint(sequence);
     }

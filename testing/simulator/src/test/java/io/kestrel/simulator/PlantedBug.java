@@ -2,6 +2,7 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.simulator.exchange.EarlyAnswerTest;
 import io.kestrel.simulator.exchange.FlippedBitTest;
 import io.kestrel.simulator.exchange.SecondFollowerTest;
 import io.kestrel.simulator.exchange.SlicedEntryTest;
@@ -251,6 +252,11 @@ enum PlantedBug {
             () -> List.of(0, 1)
                     .forEach(follower ->
                             new SecondFollowerTest().aFollowerThatHearsOfAnAccountLateHidesNoneOfItsReports(follower))),
+    EARLY_ANSWER_FOR_ANOTHER_SESSION(
+            "protocol/EarlyAnswers",
+            "loginId <= readId",
+            "true",
+            () -> new EarlyAnswerTest().aSessionThatHasYetToHearOfItsSuccessorIsNotToldOfThatOnesRequest()),
     DISTANT_GROUP_TAKEN_FOR_A_SILENT_LEADER(
             "protocol/routing/GroupLink",
             "LOST_PROBES - 1",
@@ -336,6 +342,16 @@ enum PlantedBug {
             "notice.objectionTo(change)",
             "\"\"",
             () -> new MembersTest().aSecondChangeWaitsUntilTheOtherGroupsHaveTheFirstWhereverTheyAre()),
+    ELECTION_OUTRUNS_THE_OTHER_GROUPS(
+            "replication/raft/Vetting",
+            "roll.isSameRoll(keptByAll)",
+            "true",
+            () -> new AbsentGroupTest().aSecondReplacementCompletesItsElectionButJoinsOnlyOnceTheBusHasTheFirst()),
+    MOST_MEMBERS_MOVE_IN_ONE_ELECTION(
+            "replication/raft/Candidate",
+            "&& objectionToMoves().isEmpty()",
+            "",
+            () -> new AbsentGroupTest().mostMembersDoNotMoveWithTheirDisksInOneElection()),
     ROLL_OF_THE_BUS_NOT_KEPT(
             "node/common/RollSurvey",
             "notice.poll(nowNs);",
