@@ -75,7 +75,7 @@ record HttpTrader(String url, String key) {
         return answer;
     }
 
-    JsonNode await(String call, String body, Predicate<JsonNode> wanted) throws IOException {
+    private JsonNode await(String call, String body, Predicate<JsonNode> wanted) throws IOException {
         Optional<JsonNode> answer = Await.value(
                 TestCluster.PATIENCE, () -> Optional.of(once(call, body)).filter(wanted));
         if (answer.isEmpty()) {

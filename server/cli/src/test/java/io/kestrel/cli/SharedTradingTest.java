@@ -285,23 +285,25 @@ class SharedTradingTest {
     /** Returns the orders by their IDs. */
     private static Map<String, JsonNode> checkAgainstFills(Map<String, HttpTrader> placed, List<HttpTrader> traders)
             throws IOException {
-        Map<HttpTrader, JsonNode> fills = new HashMap<>();
+        Map<HttpTrader, List<JsonNode>> fills = new HashMap<>();
         for (HttpTrader trader : traders) {
-            fills.put(
-                    trader,
-                    trader.await(
-                                    "fills?limit=1000",
-                                    "",
-                                    page -> !page.path("more").asBoolean(true))
-                            .get("fills"));
-            assertThat(fills.get(trader)).isNotEmpty();
+            List<JsonNode> all = new ArrayList<>();
+            for (String after = ""; ; ) {
+                JsonNode page = trader.expect("fills?limit=1000" + after, "", "{'http':200}");
+                page.get("fills").forEach(all::add);
+                after = "&after=" + page.get("next").asText();
+                if (!page.get("more").asBoolean()) {
+                    break;
+                }
+            }
+            fills.put(trader, all);
+            assertThat(all).isNotEmpty();
         }
         Map<String, JsonNode> orders = new HashMap<>();
         for (var each : placed.entrySet()) {
             JsonNode order =
                     each.getValue().expect("order?client_order_id=" + each.getKey(), "", "{'http':200,'open':'0'}");
-            List<JsonNode> own = fills.get(each.getValue())
-                    .valueStream()
+            List<JsonNode> own = fills.get(each.getValue()).stream()
                     .filter(fill -> fill.get("order").equals(order.get("order")))
                     .toList();
             assertThat(sum(own, "quantity"))
