@@ -41,6 +41,11 @@ Only the chosen ones were built.
 - A leader of 0.6.0 closes a link that brings an unknown call. Gateways and APIs therefore ask for the rules first.
 - The API had a replica prove the key of every call. It now keeps a trade key's proof for a minute, since order management judges revocation and retirement with each request.
 
+## Found while testing
+
+- `FuzzTest` sent a negative instrument, as only a broken gateway or API could. Its item did not decode, so the desk decided the previous request again. A negative serial overwrote the account's fee schedule. Neither now enters the log.
+- The API first kept its sockets on one thread. An order took that thread 42 microseconds at 10,000 a second on a crowded machine, with a flat profile: 21% in the kernel's send, 12% in the order's own code. So it now has up to four, and one submitter under a lock.
+
 ## What is left
 
 - Lookups count busted fills, as `/v1/fills` does.

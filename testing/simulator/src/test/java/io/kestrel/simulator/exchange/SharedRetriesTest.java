@@ -65,11 +65,20 @@ class SharedRetriesTest {
         run.world.runFor(5 * SECONDS);
 
         for (SharedRequest order : run.sent) {
-            List<Heard> own = run.heard.stream().filter(report -> report.id.equals(order.id().toString())).toList();
-            assertThat(own).filteredOn(report -> report.kind == Report.Kind.ACCEPTED || report.kind == Report.Kind.REFUSED).hasSize(1);
-            assertThat(run.answers).filteredOn(answer -> answer.getKey().equals(order)).extracting(Map.Entry::getValue)
-                    .allMatch(answer -> answer.request() == own.get(0).request && answer.isAccepted() == (own.get(0).kind == Report.Kind.ACCEPTED));
-            assertThat(own).filteredOn(Heard::takes).allMatch(fill -> fill.timeMs <= order.id().timeMs() + VALID_MS + DATES_APART_MS);
+            List<Heard> own = run.heard.stream()
+                    .filter(report -> report.id.equals(order.id().toString()))
+                    .toList();
+            assertThat(own)
+                    .filteredOn(report -> report.kind == Report.Kind.ACCEPTED || report.kind == Report.Kind.REFUSED)
+                    .hasSize(1);
+            assertThat(run.answers)
+                    .filteredOn(answer -> answer.getKey().equals(order))
+                    .extracting(Map.Entry::getValue)
+                    .allMatch(answer -> answer.request() == own.get(0).request
+                            && answer.isAccepted() == (own.get(0).kind == Report.Kind.ACCEPTED));
+            assertThat(own)
+                    .filteredOn(Heard::takes)
+                    .allMatch(fill -> fill.timeMs <= order.id().timeMs() + VALID_MS + DATES_APART_MS);
         }
         assertThat(run.heard).anyMatch(Heard::takes);
     }
@@ -78,7 +87,9 @@ class SharedRetriesTest {
     void aBackupsPauseHoldsThemToo() {
         Run run = new Run(1);
         SimReplica leader = run.floor.exchange.awaitLeader(run.floor.exchange.group("oms-1"));
-        run.floor.await("the input is held", run.floor.exchange.operator().control(leader, call -> new NodeMessage.HoldInput(call, 300))::isDone);
+        run.floor.await(
+                "the input is held",
+                run.floor.exchange.operator().control(leader, call -> new NodeMessage.HoldInput(call, 300))::isDone);
 
         run.order(true);
         run.world.runFor(200 * MILLIS);
@@ -112,14 +123,24 @@ class SharedRetriesTest {
             }
             apis.forEach(SimHost::start);
             for (int account = FIRST_ACCOUNT; account < FIRST_ACCOUNT + 2; account++) {
-                var watcher = floor.loop().open(List.of(TradingFloor.WATCHED), SimKeys.of(Scope.WATCH, "" + account), TraderOptions.DEFAULT, this);
+                var watcher = floor.loop()
+                        .open(
+                                List.of(TradingFloor.WATCHED),
+                                SimKeys.of(Scope.WATCH, "" + account),
+                                TraderOptions.DEFAULT,
+                                this);
                 floor.await("it is watched", watcher::isLoggedOn);
             }
         }
 
         @Override
         public void onReport(Report report) {
-            heard.add(new Heard(report.clientOrderId(), report.kind, report.request, report.kind == Report.Kind.FILL && !report.maker, report.timeMs));
+            heard.add(new Heard(
+                    report.clientOrderId(),
+                    report.kind,
+                    report.request,
+                    report.kind == Report.Kind.FILL && !report.maker,
+                    report.timeMs));
         }
 
         void order(boolean buy) {
@@ -142,7 +163,12 @@ class SharedRetriesTest {
                 case 0 -> strike(leader, SimHost::pause, forNs, SimHost::resume);
                 case 1 -> strike(leader, SimHost::crash, forNs, SimHost::start);
                 case 2 -> strike(api, SimHost::pause, 5 * forNs, SimHost::resume);
-                default -> strike(api, from -> world.network().delay(from, leader, forNs), forNs, from -> world.network().delay(from, leader, 0));
+                default ->
+                    strike(
+                            api,
+                            from -> world.network().delay(from, leader, forNs),
+                            forNs,
+                            from -> world.network().delay(from, leader, 0));
             }
         }
 
@@ -153,7 +179,8 @@ class SharedRetriesTest {
 
         private void serve(Platform platform, String name) {
             Caller caller = new Caller(platform, floor.usual.members("oms-1"), SimKeys.of(Scope.API, name));
-            var submitter = new SharedSubmitter((call, answer) -> send(caller, call, answer), platform::nanoTime, platform::wakeBy);
+            var submitter = new SharedSubmitter(
+                    (call, answer) -> send(caller, call, answer), platform::nanoTime, platform::wakeBy);
             List<SharedRequest> orders = requireNonNull(due.get(name));
             platform.add(nowNs -> {
                 List<SharedRequest> taken = List.copyOf(orders);
