@@ -69,27 +69,11 @@ public final class BareCommits {
         Hop relayed = hop(RESULT_AND_RECEIPT_BYTES);
         Hop trades = hop(TRADE_BYTES);
         Hop published = hop(TRADE_BYTES);
-        String overlap = System.getenv().getOrDefault("K_OVERLAP", "none");
-        Hop finalOrders = hop(1);
-        Hop finalResults = hop(1);
-        Hop finalRelayed = hop(1);
-        Hop finalTrades = hop(1);
-        if (overlap.equals("all")) {
-            oms.overlap(requests.receiver, null, orders.sender, finalOrders.sender, true);
-            matching.overlap(orders.receiver, finalOrders.receiver, results.sender, finalResults.sender, true);
-            bus.overlap(results.receiver, finalResults.receiver, relayed.sender, finalRelayed.sender, false);
-        } else {
-            oms.commit(requests.receiver, orders.sender);
-            matching.commit(orders.receiver, results.sender);
-            bus.relay(results.receiver, relayed.sender);
-        }
-        if (overlap.equals("none")) {
-            oms.commit(relayed.receiver, trades.sender);
-            bus.commit(trades.receiver, published.sender);
-        } else {
-            oms.overlap(relayed.receiver, overlap.equals("all") ? finalRelayed.receiver : null, trades.sender, finalTrades.sender, true);
-            bus.overlap(trades.receiver, finalTrades.receiver, null, published.sender, true);
-        }
+        oms.commit(requests.receiver, orders.sender);
+        matching.commit(orders.receiver, results.sender);
+        bus.relay(results.receiver, relayed.sender);
+        oms.commit(relayed.receiver, trades.sender);
+        bus.commit(trades.receiver, published.sender);
         for (BareLeader leader : List.of(oms, matching, bus)) {
             start("leader", leader::serve);
             start("leader-log", leader::write);

@@ -58,20 +58,6 @@ final class BareLeader {
         add(new Input(from, to, false));
     }
 
-    /** Passes orders on at once to {@code early}, if any, and to {@code to} when they are committed here and confirmed by the sender. */
-    void overlap(Step from, @Nullable Step confirmations, @Nullable Step early, Step to, boolean awaitsCommit) throws IOException {
-        var input = new Input(from, to, awaitsCommit);
-        add(input);
-        if (early != null) {
-            early.wire().channel.configureBlocking(false);
-            input.early = early;
-        }
-        if (confirmations != null) {
-            input.confirmed = 0;
-            watch(confirmations.wire(), () -> input.confirmed = confirmations.receive());
-        }
-    }
-
     /** Serves the sockets until it is interrupted. */
     void serve() throws IOException {
         while (!Thread.currentThread().isInterrupted()) {
@@ -139,10 +125,7 @@ final class BareLeader {
                 input.entryEnds.removeLong();
                 input.released = input.entryOrders.removeLong();
             }
-            if (input.early != null) {
-                input.early.sendThrough(input.appended);
-            }
-            input.to.sendThrough(Math.min(input.released, input.confirmed));
+            input.to.sendThrough(input.released);
         }
     }
 
@@ -157,10 +140,6 @@ final class BareLeader {
 
         long appended;
         long released;
-        volatile long confirmed = Long.MAX_VALUE;
-
-        @Nullable
-        Step early;
 
         Input(Step from, Step to, boolean awaitsCommit) {
             this.from = from;
