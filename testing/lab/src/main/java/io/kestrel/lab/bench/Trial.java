@@ -234,7 +234,6 @@ public final class Trial {
             if (scriptEnd.isCompletedExceptionally()) {
                 Waiting.forResult(scriptEnd);
             }
-            requireNonNull(scene).onProgress(progress);
             requireNonNull(cpu).sample(progress.tapeUs());
             sampleThreads(requireNonNull(threadMeter), progress.tapeUs());
             log.accept(progress.toString());

@@ -2,7 +2,6 @@ package io.kestrel.lab.bench;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
-import io.kestrel.lab.load.LoadProgress;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
@@ -30,8 +29,6 @@ public final class TrialScene {
     private final Consumer<String> log;
     private final List<Mark> marks = new CopyOnWriteArrayList<>();
 
-    private volatile long answered;
-
     /** A fault, and when it struck on the tape's clock. */
     public record Mark(String what, long tapeUs) {}
 
@@ -48,15 +45,6 @@ public final class TrialScene {
 
     public long tapeUs() {
         return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNs);
-    }
-
-    /** How many of the tape's requests had been answered at the last count, which is made each second. */
-    public long answered() {
-        return answered;
-    }
-
-    void onProgress(LoadProgress progress) {
-        answered = progress.answered();
     }
 
     public void sleepUntil(Duration tapeTime) {

@@ -1,13 +1,12 @@
 package io.kestrel.lab.drill;
 
-import io.kestrel.lab.check.SurgeCost;
 import io.kestrel.lab.tape.Workload;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 
-/** The link to matching carries a tenth of the load. Requests must be shed or wait with their senders, and not in the cluster. */
+/** The link to matching carries a tenth of the load. Requests must wait with their senders, and not in the cluster. */
 final class Choke implements Drill {
     private static final int ORDER_BYTES = 10;
     private static final int STEPS_PER_SECOND = 20;
@@ -23,7 +22,6 @@ final class Choke implements Drill {
         plan.relayed = true;
         plan.mix = Workload.Mix.STEADY;
         plan.rate = plan.settings.rateOr(100_000);
-        plan.refusals = SurgeCost.REFUSALS;
         rate = plan.rate;
         seconds = Math.max(plan.settings.scaled(30), (int) (2 * MOST_WAITING / rate));
         plan.seconds = seconds + 10;
@@ -35,7 +33,6 @@ final class Choke implements Drill {
         Flow flow = Flow.of(Streams.orders(1, 1));
         long termsBefore = look.terms();
         long firstId = look.receivedId(flow);
-        long answeredBefore = rig.scene().answered();
         long mostWaiting = 0;
         rig.scene().mark("choke the link to " + flow.receiver());
         List<String> leader = List.of(look.leader(flow.receiver()));
@@ -59,7 +56,7 @@ final class Choke implements Drill {
                 (rate - servedRate) * seconds);
         rig.scene().note("heal");
         rig.relay().heal();
-        look.awaitGrowth("the backlog to be answered", answeredBefore + (long) rate * seconds, rig.scene()::answered);
+        look.awaitGrowth("the backlog to be served", firstId + (long) rate * seconds, () -> look.receivedId(flow));
         rig.evidence.requireIfTimed(look.terms() == termsBefore, "every group kept its leader");
         Footprint.requireBounded(rig, rig.everyNode(), Footprint.openOrders(rig));
     }
