@@ -50,3 +50,8 @@ A gateway's batches are cut at 16 KiB, where they were at 64. The leader gives l
 ## A run is no way round the turns
 
 Runs take no ordinary turns. So whatever they could carry to matching without bound, such as reduces, mass cancels and repeated cancels, gets the small allowance of `IdleRequests`. An order's first cancel is exempt.
+
+## Load that must not be refused
+
+`load` and `bench` promise that their requests wait however long it takes, so that no speed is won by refusing. The first version forgot that, and two runs at 1 million a second failed on a refusal.
+A logon can now ask never to be shed. Taking "no deadline" for that would have left WebSocket and binary traders, who have none by default, as they were.

@@ -39,6 +39,7 @@ public sealed interface TraderMessage {
      * @param clockMs a reading of the steady clock that the trader's deadlines go by; zero if they go by the log's time
      * @param hearsMarkets whether to send each {@link Report.Kind#MARKET} that comes during the session
      * @param hearsEarly whether to send {@link AcceptedEarly}
+     * @param neverShed whether its requests wait out an overload, cancels included, instead of being shed
      */
     @Tag(3)
     record Logon(
@@ -52,7 +53,8 @@ public sealed interface TraderMessage {
             int heartbeatMs,
             @Since(5) long clockMs,
             @Since(5) boolean hearsMarkets,
-            @Since(7) boolean hearsEarly)
+            @Since(7) boolean hearsEarly,
+            @Since(7) boolean neverShed)
             implements TraderMessage {
         public static final int MIN_HEARTBEAT_MS = 20;
         public static final int MAX_HEARTBEAT_MS = 300_000;
@@ -91,6 +93,7 @@ public sealed interface TraderMessage {
                     heartbeatMs,
                     clockMs,
                     hearsMarkets,
+                    false,
                     false);
         }
 

@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param retakes whether a reconnect that is refused as superseded, as after a restore, takes the account over again. Only for an
  *     account that no other program uses
  * @param deadlineMs how long after it was given to the client an order may still be carried out; zero for any time
+ * @param neverShed whether requests wait out an overload instead of being refused. Cancels then wait behind them
  */
 public record TraderOptions(
         Optional<ReportCursor> resumeAfter,
@@ -24,9 +25,10 @@ public record TraderOptions(
         int heartbeatMs,
         int maxUnanswered,
         boolean retakes,
-        int deadlineMs) {
+        int deadlineMs,
+        boolean neverShed) {
     public static final TraderOptions DEFAULT =
-            new TraderOptions(Optional.empty(), 0, false, 1_000, 1 << 16, false, Request.DEFAULT_DEADLINE_MS);
+            new TraderOptions(Optional.empty(), 0, false, 1_000, 1 << 16, false, Request.DEFAULT_DEADLINE_MS, false);
 
     public TraderOptions {
         if (heartbeatMs < TraderMessage.Logon.MIN_HEARTBEAT_MS || heartbeatMs > TraderMessage.Logon.MAX_HEARTBEAT_MS) {
@@ -43,40 +45,60 @@ public record TraderOptions(
 
     public TraderOptions withResumeAfter(ReportCursor cursor) {
         return new TraderOptions(
-                Optional.of(cursor), firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes, deadlineMs);
+                Optional.of(cursor),
+                firstRequest,
+                cancelOnDisconnect,
+                heartbeatMs,
+                maxUnanswered,
+                retakes,
+                deadlineMs,
+                neverShed);
     }
 
     public TraderOptions withFirstRequest(long number) {
         return new TraderOptions(
-                resumeAfter, number, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes, deadlineMs);
+                resumeAfter, number, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes, deadlineMs, neverShed);
     }
 
     public TraderOptions withCancelOnDisconnect() {
-        return new TraderOptions(resumeAfter, firstRequest, true, heartbeatMs, maxUnanswered, retakes, deadlineMs);
+        return new TraderOptions(
+                resumeAfter, firstRequest, true, heartbeatMs, maxUnanswered, retakes, deadlineMs, neverShed);
     }
 
     public TraderOptions withRetaking() {
         return new TraderOptions(
-                resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, true, deadlineMs);
+                resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, true, deadlineMs, neverShed);
     }
 
     public TraderOptions withHeartbeatMs(int intervalMs) {
         return new TraderOptions(
-                resumeAfter, firstRequest, cancelOnDisconnect, intervalMs, maxUnanswered, retakes, deadlineMs);
+                resumeAfter,
+                firstRequest,
+                cancelOnDisconnect,
+                intervalMs,
+                maxUnanswered,
+                retakes,
+                deadlineMs,
+                neverShed);
     }
 
     public TraderOptions withMaxUnanswered(int requests) {
         return new TraderOptions(
-                resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, requests, retakes, deadlineMs);
+                resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, requests, retakes, deadlineMs, neverShed);
     }
 
     public TraderOptions withDeadlineMs(int millis) {
         return new TraderOptions(
-                resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes, millis);
+                resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes, millis, neverShed);
     }
 
-    /** Requests wait however long it takes. */
+    /** Requests wait out any outage. */
     public TraderOptions withoutDeadline() {
         return withDeadlineMs(0);
+    }
+
+    public TraderOptions withoutShedding() {
+        return new TraderOptions(
+                resumeAfter, firstRequest, cancelOnDisconnect, heartbeatMs, maxUnanswered, retakes, deadlineMs, true);
     }
 }

@@ -107,7 +107,8 @@ public final class TraderSession extends Conversation {
                 options.heartbeatMs(),
                 clockMs,
                 listener.hearsMarkets(),
-                listener.hearsEarly());
+                listener.hearsEarly(),
+                options.neverShed());
     }
 
     @Override

@@ -48,7 +48,8 @@ final class JsonRequests {
                 (int) fields.number("heartbeat_ms", 0, Integer.MAX_VALUE, DEFAULT_HEARTBEAT_MS),
                 time(fields, "clock_ms"),
                 fields.flag("markets", false),
-                fields.flag("early", false));
+                fields.flag("early", false),
+                false);
     }
 
     /** A time on the trader's clock, or zero if the message has none. */

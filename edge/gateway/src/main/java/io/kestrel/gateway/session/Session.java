@@ -539,6 +539,9 @@ public final class Session extends BaseSession {
         AccountShare share = share();
         share.onLoggedOn(lastRequest);
         lane = home.submitter.lane(number, port, share, () -> answeredRequest);
+        if (logon.neverShed()) {
+            lane.neverShed();
+        }
         delivery = new Delivery(sessions, home, this, port, latest);
         boolean missedSome = logon.resume() && held.lastReport() < latest.lastReport();
         long fromId = missedSome ? Math.min(held.streamId(), latest.streamId()) : latest.streamId();

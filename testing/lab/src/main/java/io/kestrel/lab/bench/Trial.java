@@ -7,6 +7,7 @@ import io.kestrel.client.Waiting;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.lab.check.CheckedRecord;
 import io.kestrel.lab.check.RunRecord;
+import io.kestrel.lab.check.SurgeCost;
 import io.kestrel.lab.csv.TableWriter;
 import io.kestrel.lab.load.Load;
 import io.kestrel.lab.load.LoadProgress;
@@ -80,7 +81,7 @@ public final class Trial {
         return this;
     }
 
-    /** Refusals that the script provokes. Any other refusal of a funded request fails the trial. */
+    /** Refusals that the script provokes. Any other refusal of a funded request fails the trial. Requests are shed only if these allow it. */
     public Trial allow(Set<Outcome> refusals) {
         allowed = Set.copyOf(refusals);
         return this;
@@ -138,7 +139,8 @@ public final class Trial {
     }
 
     private Findings runAndCheck() throws IOException {
-        Load.Options options = new Load.Options(funding, true, false, Share.WHOLE, threads, warmUp);
+        Load.Options options = new Load.Options(
+                funding, true, false, Share.WHOLE, threads, warmUp, allowed.containsAll(SurgeCost.REFUSALS));
         log.accept("Starting " + cluster.config().nodes().size() + " processes in " + scratch.folder() + " ("
                 + Files.getFileStore(scratch.folder()).type() + ")");
         Waiting.forResult(scratch.inBackground("up", () -> scratch.release().up(cluster)));

@@ -44,8 +44,20 @@ public final class Load {
      *
      * @param threads sending threads in all; zero to suit the tape's rate and the machine
      * @param warmUp the start of the tape, which is left out of the lag
+     * @param mayBeShed whether an overload may refuse requests, which otherwise wait however long it takes
      */
-    public record Options(Funding funding, boolean record, boolean inOrder, Share share, int threads, Duration warmUp) {
+    public record Options(
+            Funding funding,
+            boolean record,
+            boolean inOrder,
+            Share share,
+            int threads,
+            Duration warmUp,
+            boolean mayBeShed) {
+        public Options(Funding funding, boolean record, boolean inOrder, Share share, int threads, Duration warmUp) {
+            this(funding, record, inOrder, share, threads, warmUp, false);
+        }
+
         public Options {
             if (inOrder && share.of() > 1) {
                 throw new IllegalArgumentException("--in-order cannot be played in shares");

@@ -35,6 +35,7 @@ public final class Player {
         Path answersFile = Path.of(parent.readUTF());
         Scoreboard scoreboard = new Scoreboard(scoreboardFile, parent.readInt());
         boolean inOrder = parent.readBoolean();
+        boolean mayBeShed = parent.readBoolean();
         Map<Integer, Tape> tapes = new TreeMap<>();
         for (int left = parent.readInt(); left > 0; left--) {
             tapes.put(parent.readInt(), Tape.receive(parent));
@@ -62,7 +63,7 @@ public final class Player {
         tapes.forEach((index, tape) -> {
             EventLoop loop = EventLoop.client(
                     "lane-" + index, cluster.secrets().clientTls(), PlayerLane.READS_PER_TURN, Player::fail);
-            PlayerLane lane = new PlayerLane(index, tape, inOrder, scoreboard, loop, target, onConnected);
+            PlayerLane lane = new PlayerLane(index, tape, inOrder, mayBeShed, scoreboard, loop, target, onConnected);
             loop.execute(() -> loop.add(lane));
             loops.add(loop);
             lanes.add(lane);

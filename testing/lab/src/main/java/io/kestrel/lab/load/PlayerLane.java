@@ -101,6 +101,7 @@ final class PlayerLane implements DutyCycle {
             int index,
             Tape tape,
             boolean inOrder,
+            boolean mayBeShed,
             Scoreboard scoreboard,
             EventLoop loop,
             Target target,
@@ -115,7 +116,7 @@ final class PlayerLane implements DutyCycle {
                 (Inet4Address) NetUtil.createInetAddressFromIpAddressString("127.0.1." + (index % 254 + 1));
         traders = new TraderLoop(loop);
         int heartbeatMs = Math.max(TraderOptions.DEFAULT.heartbeatMs(), target.accounts() / ACCOUNTS_PER_HEARTBEAT_MS);
-        options = TraderOptions.DEFAULT
+        options = (mayBeShed ? TraderOptions.DEFAULT : TraderOptions.DEFAULT.withoutShedding())
                 .withoutDeadline()
                 .withMaxUnanswered(1 << 24)
                 .withHeartbeatMs(heartbeatMs)

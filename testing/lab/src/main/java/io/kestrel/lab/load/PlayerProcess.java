@@ -66,12 +66,13 @@ final class PlayerProcess implements AutoCloseable {
         return process.toHandle();
     }
 
-    void sendTapes(Path scoreboardFile, int allLanes, boolean inOrder) {
+    void sendTapes(Path scoreboardFile, int allLanes, boolean inOrder, boolean mayBeShed) {
         try {
             child.writeUTF(scoreboardFile.toString());
             child.writeUTF(answersFile.toString());
             child.writeInt(allLanes);
             child.writeBoolean(inOrder);
+            child.writeBoolean(mayBeShed);
             child.writeInt(lanes.size());
             for (Map.Entry<Integer, Tape> lane : lanes.entrySet()) {
                 child.writeInt(lane.getKey());

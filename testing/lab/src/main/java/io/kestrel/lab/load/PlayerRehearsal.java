@@ -40,7 +40,7 @@ final class PlayerRehearsal {
                     new Writers("writer", 0),
                     cause -> {});
             PlayerLane lane = new PlayerLane(
-                    0, part, false, scoreboard, loop, target, () -> scoreboard.start(loop.nanoTime(), 0));
+                    0, part, false, false, scoreboard, loop, target, () -> scoreboard.start(loop.nanoTime(), 0));
             loop.execute(() -> loop.add(lane));
             if (!Await.until(Load.PATIENCE, () -> scoreboard.total(Counter.ANSWERED) == part.rows())) {
                 throw new KestrelException("the generator could not warm up against itself on " + gateway.address());

@@ -49,6 +49,7 @@ final class Players implements AutoCloseable {
     private final TapeIndex index;
     private final int[] accounts;
     private final boolean inOrder;
+    private final boolean mayBeShed;
 
     /** Plans for the requests of {@code accounts} only. */
     Players(Tape tape, TapeIndex index, int[] accounts, Load.Options options) throws IOException {
@@ -56,6 +57,7 @@ final class Players implements AutoCloseable {
         this.index = index;
         this.accounts = accounts;
         inOrder = options.inOrder();
+        mayBeShed = options.mayBeShed();
         processCount = (accounts.length - 1) / socketsPerProcess() + 1;
         long rate = (long) (peakRate(tape) * ((double) requests() / Math.max(1, tape.rows())));
         long wanted = options.threads() > 0
@@ -78,7 +80,7 @@ final class Players implements AutoCloseable {
             }
             processes.add(new PlayerProcess(cluster, own));
         }
-        processes.parallelStream().forEach(process -> process.sendTapes(scoreboardFile, laneCount, inOrder));
+        processes.parallelStream().forEach(process -> process.sendTapes(scoreboardFile, laneCount, inOrder, mayBeShed));
     }
 
     Scoreboard scoreboard() {

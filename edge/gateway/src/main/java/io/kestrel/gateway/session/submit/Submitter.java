@@ -301,6 +301,7 @@ public final class Submitter implements GroupLink.Listener {
         private long firstDeadlineMs;
 
         private boolean turnSheds;
+        private boolean mayShed = true;
 
         private boolean paused;
         private boolean awaitsResume;
@@ -313,6 +314,10 @@ public final class Submitter implements GroupLink.Listener {
             this.port = port;
             this.share = share;
             this.answeredRequest = answeredRequest;
+        }
+
+        public void neverShed() {
+            mayShed = false;
         }
 
         /** For a broker, each of whose requests has a ticket of its own in place of a session. */
@@ -428,7 +433,7 @@ public final class Submitter implements GroupLink.Listener {
             if (queued && !hasRound()) {
                 held.add(this);
             } else if (queued) {
-                turnSheds = hasBacklog() && cheapLeftBytes > 0 && lag.isOverdue(backlog.bytes(), polledNs);
+                turnSheds = mayShed && hasBacklog() && cheapLeftBytes > 0 && lag.isOverdue(backlog.bytes(), polledNs);
                 firstDeadlineMs = turnSheds ? clock.timeAt(polledNs) : backlog.firstDeadlineMs(head, prefix);
                 boolean isLate = firstDeadlineMs != 0 && firstDeadlineMs < clock.timeAt(polledNs);
                 (turnSheds || isLate ? late : turns).add(this);

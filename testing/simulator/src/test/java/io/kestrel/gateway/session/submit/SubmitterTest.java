@@ -190,6 +190,17 @@ class SubmitterTest {
     }
 
     @Test
+    void norIsATraderThatAsksToWait() {
+        offerAfterSomeCalm(3);
+        Trader heaviest = traders.get(0);
+        heaviest.lane.neverShed();
+        trade(3);
+
+        assertThat(heaviest.shed).isZero();
+        assertThat(traders.get(1).shed).isPositive();
+    }
+
+    @Test
     void norIsAnythingUnderEarlierRules() {
         offerAfterSomeCalm(3);
         takesShed = false;
