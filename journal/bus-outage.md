@@ -61,3 +61,22 @@ So the check is made again as each is proposed. `BusOutageTest` stages that.
   We chose the traders over the consumers. `IsolationTest` found this, and we had not foreseen it.
 - Trades now wait on order management's disks, within the same budget.
 - One more set of links from each order-management leader to each matching group, with about 20 questions a second.
+
+## What it gains
+
+One run on a crowded 32-core machine, at 100,000 requests/s over 1,000 connections. The bus was killed for 30 s, and matching's leader halfway. Waits are p50 / p99 / worst, in ms. Nothing was refused, and `verify` passed.
+
+| | Answers | Fills, as traders saw them | Open orders |
+| --- | --- | --- | --- |
+| Before | 9 / 51 / 81 | 5 / 28 / 53 | 7,704 |
+| The outage's first 5 s | 8 / 26 / 53 | 5 / 373 / 410 | 7,618 |
+| Matching's leader killed | 8 / 55 / 91 | 4 / 74 / 140 | 7,571 |
+| Its last 5 s | 8 / 32 / 50 | 4 / 18 / 40 | 7,651 |
+| While the bus starts | 10 / 58 / 102 | 5 / 30 / 69 | 7,572 |
+
+The bus had a leader 6.5 s after its processes were started, every result after 7.8 s, and the ledgers every trade after 8.2 s. A waiting result took 20 bytes, and a trade 34.
+
+## What the existing tests found
+
+- **`status` called results published that only order management had.** With no word from the sender, it took the furthest receiver. `TraceTest` showed it, and `verify` waits on the same figure.
+- **A new group's cursor stayed at a gap on Kafka.** The cursor now waits for the reading of the bus, and that reading did not know that the log had passed over the gap. It now starts again from there.
