@@ -48,13 +48,17 @@ public final class Recorder implements Closeable {
 
     /** Only what is synced can be trimmed, so {@code mostUnsyncedBytes} must be well within the stream's budget. */
     public Recorder(Shelf shelf, long mostUnsyncedBytes) {
-        this(shelf, mostUnsyncedBytes, Sealing.SHARED_THREADS);
+        this(shelf, mostUnsyncedBytes, SealingTurns.ALONE);
     }
 
-    Recorder(Shelf shelf, long mostUnsyncedBytes, Executor sealers) {
+    public Recorder(Shelf shelf, long mostUnsyncedBytes, SealingTurns turns) {
+        this(shelf, mostUnsyncedBytes, turns, Sealing.SHARED_THREADS);
+    }
+
+    Recorder(Shelf shelf, long mostUnsyncedBytes, SealingTurns turns, Executor sealers) {
         this.shelf = shelf;
         this.mostUnsyncedBytes = mostUnsyncedBytes;
-        sealing = new Sealing(shelf, sealers, this::onSealed);
+        sealing = new Sealing(shelf, sealers, turns, this::onSealed);
     }
 
     /** How far a power cut would leave the shelf. Any thread may ask. */
