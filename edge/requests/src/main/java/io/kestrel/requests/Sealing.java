@@ -129,7 +129,8 @@ final class Sealing {
     private boolean copy(Spool spool, long deadlineNs, Runnable awaitPrevious) {
         Optional<RequestSource> sealer = turns.sealerOf(spool.part());
         try {
-            return sealer.isPresent() && new Copier(shelf, sealer.get()).copyOnceSealed(spool, deadlineNs, awaitPrevious);
+            return sealer.isPresent()
+                    && new Copier(shelf, sealer.get()).copyOnceSealed(spool, deadlineNs, awaitPrevious);
         } catch (IOException | KestrelException | MalformedException ignored) {
             // Its files may be of a later format. If the fault is this disk's, sealing meets it too.
             return false;

@@ -14,18 +14,18 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -156,7 +156,10 @@ final class RecorderTest {
         Files.createFile(Files.createDirectories(shelf.folder).resolve("2027-01-15"));
         var sealers = new AtomicReference<Executor>(Runnable::run);
         var recorder = new Recorder(
-                shelf, Long.MAX_VALUE, SealingTurns.ALONE, work -> requireNonNull(sealers.get()).execute(work));
+                shelf,
+                Long.MAX_VALUE,
+                SealingTurns.ALONE,
+                work -> requireNonNull(sealers.get()).execute(work));
         assertThatThrownBy(() -> {
                     while (recorder.end().id() < venue.stream("requests-1").lastId()) {
                         recorder.step(venue.upstream(1), List.of());
@@ -225,9 +228,12 @@ final class RecorderTest {
         for (long afterId = 0; afterId < 300L << 20; afterId += 1 << 20) {
             Set<RequestSource> named = new HashSet<>();
             for (RequestSource own : all) {
-                var turns = SealingTurns.among(all.stream().filter(other -> !other.equals(own)).toList(), all.indexOf(own));
-                named.add(turns.sealerOf(Part.spooled(1, afterId, afterId + (1 << 20))).orElse(own));
-                assertThat(turns.sealerOf(Part.spooled(1, afterId, afterId + 1_000))).isEmpty();
+                var turns = SealingTurns.among(
+                        all.stream().filter(other -> !other.equals(own)).toList(), all.indexOf(own));
+                named.add(turns.sealerOf(Part.spooled(1, afterId, afterId + (1 << 20)))
+                        .orElse(own));
+                assertThat(turns.sealerOf(Part.spooled(1, afterId, afterId + 1_000)))
+                        .isEmpty();
             }
             assertThat(named).hasSize(1);
             chosen.addAll(named);
