@@ -8,6 +8,7 @@ import io.kestrel.protocol.EntryTimes;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Streams;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -47,6 +48,7 @@ public final class Stages {
             List.of("receipt to oms", "oms: commit", "oms: apply", "back through a gateway", "generator: late to read");
 
     private final long startUs;
+    private final Instant start;
     private final EntryTimes submitted;
     private final EntryTimes matched;
     private final EntryTimes receipted;
@@ -59,6 +61,7 @@ public final class Stages {
 
     private Stages(Cluster cluster, ClusterStatus status, long startNs) {
         startUs = startNs / 1_000;
+        start = Instant.now().minusNanos(System.nanoTime() - startNs);
         submitted = ask(cluster, status, "oms-1", Streams.orders(1, 1));
         matched = ask(cluster, status, "matching-1", Streams.orders(1, 1));
         receipted = ask(cluster, status, "oms-1", Streams.receipts(1, 1));
@@ -119,14 +122,16 @@ public final class Stages {
                 || !Samples.has(request.account(), request.number())) {
             return null;
         }
+        // A lane knows only when it had written everything, which can be after this request has arrived.
+        long arrivedUs = new Path().arrives(submitted, request.sequence()).last();
         return new Path()
                 .at(request.dueUs())
-                .at(samples.sentUs(request.account(), request.number()))
+                .at(Math.min(samples.sentUs(request.account(), request.number()), arrivedUs))
                 .passes(submitted, request.sequence())
                 .passes(matched, request.sequence());
     }
 
-    private static List<String> describe(String what, List<String> lastStages, List<long[]> paths) {
+    private List<String> describe(String what, List<String> lastStages, List<long[]> paths) {
         if (paths.size() < 100) {
             return List.of();
         }
@@ -145,10 +150,11 @@ public final class Stages {
             lines.add(String.format(
                     Locale.ROOT, "  %-30s%12.2f%12.2f", name, meanMs(middle, from, to), meanMs(slowest, from, to)));
         }
+        lines.addAll(new SlowSpells(names, middle, start).table(what, slowest));
         return lines;
     }
 
-    private static double meanMs(List<long[]> paths, int from, int to) {
+    static double meanMs(List<long[]> paths, int from, int to) {
         return paths.stream().mapToLong(path -> path[to] - path[from]).average().orElseThrow() / 1e3;
     }
 
