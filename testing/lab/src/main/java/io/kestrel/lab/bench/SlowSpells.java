@@ -70,7 +70,8 @@ final class SlowSpells {
         int last = stages.size();
         long fromUs = spell.get(0)[0];
         long untilUs = spell.stream().mapToLong(path -> path[last]).max().orElseThrow();
-        long worstUs = spell.stream().mapToLong(path -> path[last] - path[0]).max().orElseThrow();
+        long worstUs =
+                spell.stream().mapToLong(path -> path[last] - path[0]).max().orElseThrow();
         double[] growthMs = IntStream.range(0, last)
                 .mapToDouble(i -> Stages.meanMs(spell, i, i + 1) - Stages.meanMs(usual, i, i + 1))
                 .toArray();
