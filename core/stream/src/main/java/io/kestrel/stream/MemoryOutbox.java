@@ -30,6 +30,12 @@ public sealed class MemoryOutbox implements Outbox permits PendingOutput {
     }
 
     @Override
+    public void append(DirectBuffer more, int count) {
+        messages.bytes(more);
+        lastId += count;
+    }
+
+    @Override
     public void append(Block block) {
         if (!block.after().equals(last())) {
             throw new IllegalStateException(this + " ends at " + last() + ", not " + block.after());

@@ -6,6 +6,7 @@ import io.kestrel.stream.buffer.MessageBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 
 /** One stream as its machine sees it: where it ends, and what has been written since its buffer last took delivery. */
 public final class PendingOutput extends MemoryOutbox {
@@ -33,6 +34,12 @@ public final class PendingOutput extends MemoryOutbox {
     @Override
     public void end() {
         super.end();
+        list();
+    }
+
+    @Override
+    public void append(DirectBuffer more, int count) {
+        super.append(more, count);
         list();
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.oms.orders;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.RecordWriter;
 import io.kestrel.oms.output.Reporter;
+import io.kestrel.oms.prefetch.RequestRun;
 import io.kestrel.oms.runs.Incoming;
 import io.kestrel.oms.sessions.Logins;
 import io.kestrel.oms.tables.AccountCursor;
@@ -30,6 +31,7 @@ public final class RequestDesk {
     private final OrderDesk orders;
     private final AmendDesk amends;
     private final MassCancelDesk massCancels;
+    private final ShedRefusals shed;
 
     public RequestDesk(OmsState state, MatchingLink matching, Reporter reporter, Logins sessions, RecordWriter record) {
         this.state = state;
@@ -44,12 +46,24 @@ public final class RequestDesk {
         orders = new OrderDesk(state, order);
         amends = new AmendDesk(state, order, idle);
         massCancels = new MassCancelDesk(state, idle, matching);
+        shed = new ShedRefusals(state, account, numbers, idle, reporter, record);
     }
 
     /** {@code batch} has the bytes that they were read from. */
     void onRequests(Incoming[] requests, int count, byte[] batch, long timeMs) {
         for (int at = 0; at < count; at++) {
             onRequest(requests[at], batch, timeMs);
+        }
+    }
+
+    /** The same for requests that are shed. */
+    void onShed(RequestRun run, byte[] batch, long timeMs) {
+        if (run.count == 0 || !shed.judge(run, timeMs)) {
+            onRequests(run.requests, run.count, batch, timeMs);
+            return;
+        }
+        for (int at = 0; at < run.count && (at = shed.refuseFrom(at, run, batch)) < run.count; at++) {
+            onRequest(run.requests[at], batch, timeMs);
         }
     }
 

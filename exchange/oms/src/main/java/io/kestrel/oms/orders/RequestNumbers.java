@@ -83,8 +83,12 @@ final class RequestNumbers {
 
     void refuse(Incoming request, byte[] batch, Outcome outcome, long timeMs) {
         record.request(account.address(), request, batch, outcome, 0, 0);
-        remember(request, batch, spellings.hashOfRefused(request, batch), ResendWindows.refused(outcome));
+        rememberRefusal(request, batch, outcome);
         reporter.refused(account.address(), request, batch, outcome, timeMs);
+    }
+
+    void rememberRefusal(Incoming request, byte[] batch, Outcome outcome) {
+        remember(request, batch, spellings.hashOfRefused(request, batch), ResendWindows.refused(outcome));
     }
 
     private void remember(Incoming request, byte[] batch, long termsHash, long answer) {

@@ -44,7 +44,7 @@ final class ShedRun {
         for (int at = 0; at < run.count; at++) {
             run.requests[at].slot = accounts.slot(run.requests[at].account);
         }
-        desk.onRequests(run.requests, run.count, batch.bytes(), timeMs);
+        desk.onShed(run, batch.bytes(), timeMs);
         if (run.otherItem < run.end) {
             venue.count(VenueTable.SKIPPED_ITEMS);
         }

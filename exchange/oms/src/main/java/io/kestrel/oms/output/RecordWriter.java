@@ -14,6 +14,7 @@ import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.machine.FlatResult;
 import io.kestrel.protocol.machine.Notice;
+import io.kestrel.protocol.machine.RefusedRun;
 import io.kestrel.protocol.shared.RequestId;
 import io.kestrel.state.Fields;
 import io.kestrel.state.LongArray;
@@ -82,14 +83,7 @@ public final class RecordWriter {
         if (!venue.hasRules5()) {
             return;
         }
-        if (timeIsDue) {
-            timeIsDue = false;
-            Writer time = outbox.begin().u8(Recorded.TIME).varint(batchTimeMs);
-            if (batchTickMs != batchTimeMs) {
-                time.varint(batchTickMs);
-            }
-            outbox.end();
-        }
+        writeTimeIfDue();
         Writer out = outbox.begin().u8(outcome.ordinal());
         if (Fields.getLong(accountAddress, Accounts.SESSION) == request.session) {
             out.varint(2 * accounts.keySerial(request.slot, accountAddress));
@@ -105,6 +99,22 @@ public final class RecordWriter {
             out.varint(name.high()).varint(name.low());
         }
         outbox.end();
+    }
+
+    public void refused(RefusedRun run, int count) {
+        writeTimeIfDue();
+        outbox.append(run.rows(), count);
+    }
+
+    private void writeTimeIfDue() {
+        if (timeIsDue) {
+            timeIsDue = false;
+            Writer time = outbox.begin().u8(Recorded.TIME).varint(batchTimeMs);
+            if (batchTickMs != batchTimeMs) {
+                time.varint(batchTickMs);
+            }
+            outbox.end();
+        }
     }
 
     public void receipt(int group, long firstPlace, int count, long firstSequence, long timeMs) {

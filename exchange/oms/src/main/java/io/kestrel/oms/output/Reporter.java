@@ -26,6 +26,7 @@ import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TradeId;
 import io.kestrel.protocol.machine.FlatResult;
+import io.kestrel.protocol.machine.RefusedRun;
 import io.kestrel.state.Pool;
 import io.kestrel.stream.Outbox;
 import java.util.stream.Stream;
@@ -119,6 +120,12 @@ public final class Reporter {
             }
         }
         sendDescribed(refused, accountAddress, request.number, venue.hasRules2() ? timeMs : 0);
+    }
+
+    /** They have the account's next numbers. */
+    public void refused(long accountAddress, RefusedRun run, int count) {
+        accounts.countReports(accountAddress, count);
+        outbox.append(run.reports(), count);
     }
 
     /** Called once the order has counted the fill, but before the lots are taken off. */

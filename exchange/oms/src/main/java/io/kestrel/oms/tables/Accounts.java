@@ -265,7 +265,12 @@ public final class Accounts {
 
     /** Takes an address from {@link #edit}. */
     public long nextReport(long accountAddress) {
-        long number = Fields.getLong(accountAddress, LAST_REPORT) + 1;
+        return countReports(accountAddress, 1);
+    }
+
+    /** The same for several. Returns the last one's number. */
+    public long countReports(long accountAddress, int count) {
+        long number = Fields.getLong(accountAddress, LAST_REPORT) + count;
         hot.putLong(accountAddress, LAST_REPORT, number);
         return number;
     }

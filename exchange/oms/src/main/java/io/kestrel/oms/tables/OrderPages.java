@@ -123,7 +123,12 @@ public final class OrderPages {
 
     /** Whether a number is past all of an account's pages. It reads no index, where a search would miss the cache. */
     public boolean isPastAll(long accountAddress, long request) {
-        return ordinalOf(request) > ordinal(getInt(accountAddress, Accounts.NEWEST_PAGE));
+        return request >= firstPastAll(accountAddress);
+    }
+
+    /** The lowest such number. */
+    public long firstPastAll(long accountAddress) {
+        return (ordinal(getInt(accountAddress, Accounts.NEWEST_PAGE)) + 1) * NUMBERS;
     }
 
     /** The order that a page has in the place of this number, whether or not the page covers it. */

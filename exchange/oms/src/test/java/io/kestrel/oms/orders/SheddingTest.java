@@ -13,9 +13,13 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.Writer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that a gateway has shed in an overload. */
 class SheddingTest {
@@ -104,6 +108,62 @@ class SheddingTest {
 
         assertThat(desk.refusals()).hasSize(500 - IdleRequests.PER_SECOND).containsOnly(Outcome.OVERLOADED);
         assertThat(desk.openOrders()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void plainRunsGiveTheBytesAndTheResendsThatTheDeskWould(long seed) {
+        assertThat(outputOfRuns(seed, false)).isEqualTo(outputOfRuns(seed, true));
+    }
+
+    /** A run is left to the desk if it has a request of another session, which does nothing itself. */
+    private static List<Object> outputOfRuns(long seed, boolean byTheDesk) {
+        Exchange venue = new Exchange(1, 1, 2);
+        TestOms group = venue.groups.get(0);
+        TradingDesk trader = new TradingDesk(group, 1).deposit(0, 100_000).logIn(0);
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Request> sent = new ArrayList<>();
+        List<String> reports = new ArrayList<>();
+        for (int run = 0; run < 30; run++) {
+            Writer items = new Writer();
+            boolean shed = run % 3 != 0;
+            for (int at = 0, count = random.nextInt(1, shed ? 400 : 30); at < count; at++) {
+                Request request = anyRequest(trader, sent.size() + 1, random);
+                sent.add(request);
+                Submission.request(items, 1, request);
+                if (byTheDesk && at % 50 == 0) {
+                    Submission.request(items, 2, request);
+                    Submission.request(items, 2, request);
+                }
+            }
+            group.submit(batch -> {
+                if (shed) {
+                    Submission.shed(batch, items.length());
+                }
+                batch.bytes(items.view());
+            });
+            venue.drain();
+            group.submit(batch -> sent.subList(Math.max(0, sent.size() - 70), sent.size())
+                    .forEach(again -> Submission.request(batch, 1, again)));
+            group.reports().forEach(report -> reports.add(report.toString()));
+        }
+        assertThat(String.join("\n", reports)).contains("overloaded", "not_open", "expired", "cancelled");
+        return List.of(
+                reports,
+                group.stream(Streams.reports(1)).last(),
+                group.stream(Streams.requests(1)).last());
+    }
+
+    private static Request anyRequest(TradingDesk trader, long number, SplittableRandom random) {
+        Action action = List.of(Action.CANCEL, Action.REDUCE, Action.REPLACE, Action.AMEND)
+                .get(random.nextInt(20) < 17 ? 0 : random.nextInt(4));
+        Request request = random.nextBoolean()
+                ? trader.order(1, true, 1L << random.nextInt(4) * 11, 2)
+                : trader.change(action, Math.max(1, number - random.nextInt(1 << random.nextInt(10))), 1, 1);
+        request.number = number;
+        request.deadlineMs = random.nextInt(20) == 0 ? 1 : random.nextBoolean() ? 0 : 1L << 50;
+        request.expiryMs = request.action == Action.NEW && random.nextInt(20) == 0 ? 1L << 50 : 0;
+        return request;
     }
 
     @Test
