@@ -22,4 +22,4 @@ So the first requests after any failover get no early answer.
 
 **Cost.** Nothing while nobody asks. Otherwise the leader's loop reads all orders and reports once more, and the gateway makes one more send for each such request.
 
-**Tests.** `EarlyAnswerTest`, and `WebSocketTest.anEarlyAnswerSaysWhatTheReportDoes`. In the simulator's seeds the accounts that want cancel-on-disconnect ask for it too, and an early answer that differs from the numbered one is a violation.
+**Tests.** `EarlyAnswerTest`, and `WebSocketTest.anEarlyAnswerSaysWhatTheReportDoes`. In a third of the simulator's later seeds all traders ask for it, and an early answer that differs from the numbered one is a violation.

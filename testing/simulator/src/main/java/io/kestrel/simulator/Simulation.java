@@ -94,6 +94,9 @@ public final class Simulation {
         if (losesGroup) {
             exchange.traders().askForCancelOnDisconnect(account -> account % 3 != 0);
         }
+        if (seed > LAST_PLAIN_SEED && seed % 3 == 1) {
+            exchange.traders().askForEarlyAnswers();
+        }
         if (seed > LAST_HASTY_SEED) {
             exchange.traders().setDeadlines(account -> Request.DEFAULT_DEADLINE_MS);
         } else if (seed > LAST_PATIENT_SEED) {

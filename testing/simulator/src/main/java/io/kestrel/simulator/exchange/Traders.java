@@ -48,6 +48,7 @@ public final class Traders {
     private final SimHost host;
     private Consumer<Report> watcher = report -> {};
     private IntUnaryOperator deadlinesMs = account -> 0;
+    private boolean hearsEarly;
     private long pressureRefusals;
     private boolean allTerms;
     private boolean expiries;
@@ -105,6 +106,11 @@ public final class Traders {
         records().stream()
                 .filter(record -> accounts.test(record.account()))
                 .forEach(TraderTranscript::askForCancelOnDisconnect);
+    }
+
+    /** For the sessions that start from now on. */
+    public void askForEarlyAnswers() {
+        hearsEarly = true;
     }
 
     /** By account, with zero for none. Call it before the sessions start. */
@@ -205,7 +211,7 @@ public final class Traders {
 
         @Override
         public boolean hearsEarly() {
-            return record.cancelsOnDisconnect();
+            return hearsEarly;
         }
 
         @Override
