@@ -48,6 +48,20 @@ Only the chosen ones were built.
 - Only 268 calls could wait for what a cold API had yet to learn, so a burst of first orders got 503s.
 - The API first kept its sockets on one thread. An order took that thread 42 microseconds at 10,000 a second on a crowded machine, with a flat profile: 21% in the kernel's send, 12% in the order's own code. So it now has up to four, and one submitter under a lock.
 
+## Speed
+
+The aim is 20,000 orders a second on one API, at a p99 of 25 ms. It has not been shown. Each row is one run of `bench-access --interfaces http`.
+
+| Machine | Threads | Orders a second | p50, p99 in ms |
+| --- | --- | --- | --- |
+| 32 cores, crowded | 1 | 2,000 | 4.6, 19 |
+| The same | 1 | 10,000 | 5.8, 61 |
+| The same, under a profiler | 1 | 8,000 | 10.5, 122 |
+| 4 crowded cores, one replica a group | 2 | 6,000 | 5,685, 6,812 |
+| 32 cores, quiet, from a cold start | 4 | 20,000 | No result |
+
+In the last, connections failed and the generator hung. Its first error was not kept. The likely causes are the short queue above, and 429s while backlogs drain, since an API has no warm-up.
+
 ## What is left
 
 - Lookups count busted fills, as `/v1/fills` does.
