@@ -36,6 +36,7 @@ public final class GroupClock {
     private boolean followsSenders;
     private boolean leading;
     private long nextAskMs;
+    private long askedTerm;
     private long stampedMs;
 
     /** How far the source is ahead of the date, in a dispute. Otherwise zero. */
@@ -67,7 +68,9 @@ public final class GroupClock {
     void poll(long nowNs, boolean leads) {
         leading = leads;
         long nowMs = millisOf(nowNs);
-        if (nowMs >= nextAskMs) {
+        // A tick from beyond this member's term is ignored, so one that has restarted asks again once it knows the term.
+        if (nowMs >= nextAskMs || askedTerm != history.term()) {
+            askedTerm = history.term();
             nextAskMs = nowMs + ASK_EVERY_MS;
             peers.broadcast(new PeerMessage.AskTime(nowMs));
             senders.forgetSilent(nowMs);
