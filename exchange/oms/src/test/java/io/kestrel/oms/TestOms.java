@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -241,9 +242,7 @@ public final class TestOms {
      */
     public boolean stepSnapshot(int chunkBytes) {
         if (snapshot == null) {
-            Map<String, TestStream> copies = new TreeMap<>();
-            streams.forEach((name, stream) -> outboxes(copies).named(name).append(stream.all()));
-            snapshot = new Snapshot(machine.image(), new ByteArrayOutputStream(), copies, new ArrayList<>());
+            snapshot = new Snapshot(machine.image(), new ByteArrayOutputStream(), copyOf(streams), new ArrayList<>());
             return false;
         }
         byte[] piece = new byte[chunkBytes];
@@ -257,6 +256,23 @@ public final class TestOms {
         return !more;
     }
 
+    private static Map<String, TestStream> copyOf(Map<String, TestStream> streams) {
+        Map<String, TestStream> copies = new TreeMap<>();
+        streams.forEach((name, stream) -> outboxes(copies).named(name).append(stream.all()));
+        return copies;
+    }
+
+    private static byte[] bytesOf(Image image) {
+        var bytes = new ByteArrayOutputStream();
+        byte[] piece = new byte[1 << 16];
+        for (boolean more = true; more; ) {
+            ByteBuffer chunk = ByteBuffer.wrap(piece);
+            more = image.writeTo(chunk);
+            bytes.write(piece, 0, chunk.position());
+        }
+        return bytes.toByteArray();
+    }
+
     /** Goes on from its own image, as a restore with {@code --accept-data-loss} would. */
     public void restoreWithLoss(Identity... revoked) throws IOException {
         restoreWithLoss(new LossyRestore(List.of(revoked), List.of()));
@@ -264,25 +280,20 @@ public final class TestOms {
 
     public void restoreWithLoss(LossyRestore kept) throws IOException {
         var bytes = new ByteArrayOutputStream();
-        Image image = machine.image();
-        byte[] piece = new byte[1 << 16];
-        for (boolean more = true; more; ) {
-            ByteBuffer chunk = ByteBuffer.wrap(piece);
-            more = image.writeTo(chunk);
-            bytes.write(piece, 0, chunk.position());
-        }
+        bytes.write(bytesOf(machine.image()));
         bytes.write(Writer.copyOf(LossyRestore.ENVELOPE.seal(kept)).byteArray());
         machine = new OmsMachine(group, outboxes(streams));
         machine.restore(new ByteArrayInputStream(bytes.toByteArray()));
     }
 
     private void restore(Snapshot from) {
-        OmsMachine restored = new OmsMachine(group, outboxes(from.streams));
+        OmsMachine loaded = new OmsMachine(group, outboxes(copyOf(from.streams)));
         try {
-            restored.restore(new ByteArrayInputStream(from.bytes.toByteArray()));
+            loaded.restore(new ByteArrayInputStream(from.bytes.toByteArray()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        OmsMachine restored = applyAndUndo(from.laterInput, loaded, from.streams);
         replayForeseeing(from.laterInput, restored);
         assertThat(restored.digest()).isEqualTo(machine.digest());
         assertThat(from.streams.keySet()).isEqualTo(streams.keySet());
@@ -291,6 +302,27 @@ public final class TestOms {
         assertSameAnswers(restored);
         machine = restored;
         streams = from.streams;
+    }
+
+    /** Returns the machine that takes over. Its digest comes from the mark, so it is the image that shows whether all was undone. */
+    private OmsMachine applyAndUndo(List<Input<?>> inputs, OmsMachine old, Map<String, TestStream> outputBefore) {
+        byte[] before = bytesOf(old.image());
+        int rules = old.rules().started();
+        // New rules cannot be undone. The last input may be left paused.
+        for (int at = 0; at < inputs.size() && rules == machine.rules().started(); at++) {
+            while (old.isPaused()) {
+                old.resume();
+            }
+            old.mark();
+            inputs.get(at).giveTo(old);
+        }
+        OmsMachine heir = new OmsMachine(group, outboxes(outputBefore));
+        heir.takeOverUndone(old);
+        old.discard();
+        assertThat(Arrays.mismatch(bytesOf(heir.image()), before))
+                .as("where the image differs after an undo")
+                .isNegative();
+        return heir;
     }
 
     /** A leader stops if its followers, whose processes have other pasts, answer a query differently. */
@@ -338,12 +370,6 @@ public final class TestOms {
     }
 
     public long imageBytes() {
-        Image image = machine.image();
-        ByteBuffer chunk = ByteBuffer.allocate(1 << 16);
-        long bytes = 0;
-        for (boolean more = true; more; bytes += chunk.position()) {
-            more = image.writeTo(chunk.clear());
-        }
-        return bytes;
+        return bytesOf(machine.image()).length;
     }
 }

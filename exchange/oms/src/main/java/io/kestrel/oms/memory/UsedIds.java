@@ -20,6 +20,10 @@ public final class UsedIds {
         IntStream.rangeClosed(0, highestId).filter(isUsed).forEach(used::set);
     }
 
+    public void addAll(UsedIds others) {
+        used.or(others.used);
+    }
+
     /** Those above a number, lowest first. */
     public IntStream after(int id) {
         int first = id == Integer.MAX_VALUE ? -1 : used.nextSetBit(Math.max(0, id + 1));

@@ -42,6 +42,8 @@ public final class Holdings {
     /** How many available balances are above 2^63 - 1. It is not stored. */
     private int overflowed;
 
+    private boolean hasEverOverflowed;
+
     Holdings(Memory memory, Accounts accounts, VenueTable venue) {
         this.accounts = accounts;
         pool = new Pool(memory, FIELDS);
@@ -186,7 +188,13 @@ public final class Holdings {
         }
         long after = overflows.add(holding, before, amount);
         overflowed += (after < 0 ? 1 : 0) - (before < 0 ? 1 : 0);
+        hasEverOverflowed = true;
         return after;
+    }
+
+    /** In this object's life. */
+    boolean hasEverOverflowed() {
+        return hasEverOverflowed;
     }
 
     public int overflowed() {
@@ -196,6 +204,7 @@ public final class Holdings {
     void onRestored() {
         overflowed = (int)
                 IntStream.rangeClosed(1, count()).filter(this::hasOverflowed).count();
+        hasEverOverflowed = overflowed > 0;
     }
 
     private IllegalStateException overdrawn(int holding, long available, long frozen) {

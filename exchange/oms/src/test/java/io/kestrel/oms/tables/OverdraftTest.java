@@ -80,8 +80,12 @@ class OverdraftTest {
             }
             assertThat(oms.machine.alarms()).hasSize(1);
         }
+        oms.machine.mark();
         assertThat(rich.deposit(0, -10).balance(0)).isEqualTo(new Balance(1, 0, Long.MAX_VALUE, 0));
         assertThat(oms.machine.alarms()).isEmpty();
+        OmsMachine undone = new OmsMachine(1, name -> new TestStream());
+        undone.takeOverUndone(oms.machine);
+        assertThat(undone.alarms()).hasSize(1);
     }
 
     /** The first sale overflows under either rules. The later ones pass 2^64, where a word alone would look small again. */
