@@ -10,7 +10,7 @@ public interface Leadership extends ReplicaView {
     /** Appends a command and returns its index. Only while {@link #isLeading}; losing the lead may drop it. */
     long propose(DirectBuffer command);
 
-    /** Whether it has applied and released all that is committed. */
+    /** Whether it has released all that is committed, and has nothing left to apply early. */
     boolean isCaughtUp();
 
     /** About how many bytes of log it applies in this time. */

@@ -239,6 +239,11 @@ public final class Node {
         return adapter.machine();
     }
 
+    /** See {@link Replica#undoUncommitted}. */
+    public void undoUncommitted() {
+        replica.undoUncommitted();
+    }
+
     private Replica replica() {
         return replica;
     }

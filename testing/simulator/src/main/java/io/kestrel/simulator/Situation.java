@@ -16,6 +16,7 @@ public enum Situation {
     FOREIGN_DISK_REFUSED("the data folder belongs to"),
     RESTART_FROM_CHANGES("with changes from"),
     SNAPSHOT_TRANSFER("installed a snapshot"),
+    UNDO("undid entries"),
     LEADER_WITHOUT_MAJORITY("it cannot hear a majority"),
     LEADER_NOT_HEARD("this node is not heard by"),
     LEADER_SHORT_OF_ROOM("this node is short of room"),

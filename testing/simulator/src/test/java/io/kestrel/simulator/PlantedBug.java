@@ -65,6 +65,52 @@ enum PlantedBug {
             "if (applier.isAtRest())",
             "if (true)",
             () -> new LentMachineTest().aSnapshotThatIsAskedForMeanwhileWaitsForTheDelivery()),
+    STAGED_OUTPUT_DELIVERED_BEFORE_ITS_COMMIT(
+            "replication/raft/Uncommitted",
+            "steps.getFirst().lastIndex() <= commitIndex",
+            "true",
+            () -> new EarlyApplyTest().nothingOfThemLeavesADeposedLeaderWhichThenStandsInWithoutAReplay("oms-1")),
+    NO_UNDO_AFTER_A_CUT(
+            "replication/raft/Applier",
+            "giveUpAfter(index);",
+            "",
+            () -> new EarlyApplyTest().nothingOfThemLeavesADeposedLeaderWhichThenStandsInWithoutAReplay("bus-1")),
+    CUT_MISSES_THE_STRETCH_UNDER_WAY(
+            "replication/raft/Uncommitted",
+            "plannedIndex > index ||",
+            "",
+            () -> new EarlyApplyTest().aCutDuringAStretchLeavesNoDigestToStartAFalseDispute(0)),
+    SNAPSHOT_OF_UNCOMMITTED_STATE(
+            "replication/raft/Compactor",
+            "starts && !awaitsCommit",
+            "starts",
+            () -> new EarlyApplyTest().aSnapshotThatIsAskedForMeanwhileHasNothingOfThem()),
+    AGREEMENT_OUTLIVES_AN_UNDO(
+            "replication/raft/Applier",
+            "agreement.onUndone(appliedIndex, commandIndex);",
+            "",
+            () -> new EarlyApplyTest().aReplicaThatDivergesJustAfterACutReleasesNothing()),
+    PEERS_DIGESTS_OUTLIVE_A_CUT(
+            "replication/raft/Applier",
+            "agreement.onCut(index);",
+            "",
+            // A check at the same index would settle the dispute at once.
+            () -> IntStream.of(2, 4, 6).forEach(new EarlyApplyTest()::aCutDuringAStretchLeavesNoDigestToStartAFalseDispute)),
+    OPINION_FROM_ANOTHER_TERM(
+            "replication/raft/SecondOpinions",
+            "history.log.termAt(applier.reachedIndex()) == ask.term()",
+            "true",
+            () -> new EarlyApplyTest().aDeposedLeadersQueryIsNotAnsweredFromItsSuccessorsEntries()),
+    UNCOMMITTED_CURSOR_TOLD_TO_ITS_SENDER(
+            "bus/BusMachine",
+            "moves.lowestIdOn(stream)",
+            "Long.MAX_VALUE",
+            () -> new EarlyApplyTest().aCursorThatHasMovedEarlyIsToldToNobody()),
+    GUESTS_BLOCK_APPLIED_EARLY(
+            "bus/BusMachine",
+            "&& !BusCall.isGuestStream(stream) && outboxes",
+            "&& outboxes",
+            () -> new EarlyApplyTest().aGuestsBlockWaitsForItsCommit()),
     RECOVERING_NODE_COUNTS_TOWARDS_A_COMMIT(
             "replication/raft/Leader",
             "follower.standing.admitted() && follower.syncedIndex >= index",
@@ -189,7 +235,7 @@ enum PlantedBug {
                             .aFollowerThatDivergedJustBeforeItsLeaderDiedDoesNotLeadBesideOneThatReplays(afterMs))),
     DIGEST_IN_AN_ACKNOWLEDGEMENT_IGNORED(
             "replication/raft/Leader",
-            "ack.digestIndex() <= history.commitIndex()",
+            "ack.digestIndex() <= log.lastIndex()",
             "false",
             () -> IntStream.of(110, 160)
                     .forEach(afterMs ->

@@ -85,12 +85,15 @@ class UnconfirmedSnapshotTest {
         assertThat(aLeaderServes()).as(SERVES).isFalse();
     }
 
+    /** It acknowledges entries that it is yet to apply. */
     private void killTheOtherBeforeItsDigest() {
+        current.host().disk().setHung("apply", true);
         scenario.exchange.traders().send(20);
         assertThat(scenario.world.runUntil(this::isUnconfirmed, World.SECONDS)).isTrue();
         // Its digest may be on the way already.
         scenario.world.network().cut(List.of(current.host()), List.of(leader.host()));
         current.host().crash();
+        current.host().disk().setHung("apply", false);
         scenario.waitSeconds(2);
         assertThat(isUnconfirmed()).isTrue();
     }

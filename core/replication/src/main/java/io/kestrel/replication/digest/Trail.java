@@ -2,7 +2,7 @@ package io.kestrel.replication.digest;
 
 /**
  * This node's {@linkplain io.kestrel.replication.StateMachine#quickDigest quick digest} after each of its recent entries. The thread that applies
- * commands writes beyond the last that was delivered, and the loop reads up to it.
+ * commands writes beyond the last that the loop has collected, and the loop reads up to it.
  */
 public final class Trail {
     /** More than the entries of the longest stretch, so that the two threads never meet. */
@@ -17,7 +17,7 @@ public final class Trail {
         digests[slotOf(index)] = digest;
     }
 
-    void onDelivered(long commandIndex) {
+    void onApplied(long commandIndex) {
         lastIndex = commandIndex;
         throughIndex = commandIndex;
     }
@@ -28,10 +28,16 @@ public final class Trail {
         throughIndex = index;
     }
 
+    /** Forgets the entries after {@code index}, of which the last command is {@code commandIndex}. */
+    void rewindTo(long index, long commandIndex) {
+        lastIndex = commandIndex;
+        throughIndex = index;
+    }
+
     void restartAt(long index, long digest) {
         restartAfter(index - 1);
         record(index, digest);
-        onDelivered(index);
+        onApplied(index);
     }
 
     void restartAfter(long index) {

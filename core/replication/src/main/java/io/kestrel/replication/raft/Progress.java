@@ -255,11 +255,12 @@ final class Progress {
         return sends && sentIndex < log.lastIndex();
     }
 
-    /** One that {@code serves} readers is also told of each new digest, which its own release waits for. */
+    /** One that {@code serves} readers is also told of a digest that comes after its commit, since its own release waits for that. */
     void sendCommit(boolean serves) {
         long digestIndex = agreement.indexShownTo(name);
+        boolean awaitsDigest = toldDigestIndex < Math.min(digestIndex, history.commitIndex());
         if (toldCommitIndex < Math.min(sentIndex, history.commitIndex())
-                || (serves && toldDigestIndex < digestIndex && digestIndex <= sentIndex)) {
+                || (serves && awaitsDigest && digestIndex <= sentIndex)) {
             toldCommitIndex = history.commitIndex();
             toldDigestIndex = digestIndex;
             peers.tell(

@@ -148,7 +148,7 @@ public final class Operator {
         });
     }
 
-    void call(String group, boolean query, DirectBuffer body, Consumer<DirectBuffer> then) {
+    public void call(String group, boolean query, DirectBuffer body, Consumer<DirectBuffer> then) {
         call(0, group, query, body, then);
     }
 

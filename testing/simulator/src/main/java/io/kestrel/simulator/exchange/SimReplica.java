@@ -27,6 +27,7 @@ public final class SimReplica {
     private @Nullable Node node;
     private boolean tampered;
     private boolean stopping;
+    private double undoChance;
 
     SimReplica(World world, ClusterConfig config, NodeConfig self) {
         group = self.group();
@@ -42,6 +43,9 @@ public final class SimReplica {
                 if (stopping && started.retire()) {
                     stopping = false;
                     world.after(0, host()::crash);
+                }
+                if (undoChance > 0 && world.chance(undoChance)) {
+                    started.undoUncommitted();
                 }
                 return false;
             });
@@ -90,6 +94,11 @@ public final class SimReplica {
     public void stop() {
         host.note("is told to stop");
         stopping = true;
+    }
+
+    /** Has the node undo what it has applied early after this share of its turns. Real cuts are too rare to meet every state. */
+    public void setUndoChance(double chance) {
+        undoChance = chance;
     }
 
     /** Tells a running node how much memory its state may take. */

@@ -35,7 +35,7 @@ public final class Nemesis {
         mix.add(processes::crash);
         maybe(processes::cutPower, processes::haltInAWrite, processes::freeze, processes::jumpClock);
         maybe(processes::slowDisks, processes::stickDisk, processes::fillDisk, processes::nearlyFillDisk);
-        maybe(processes::slowProcessor, processes::slowProcessor, network::cutFromCallers);
+        maybe(processes::slowProcessor, processes::slowProcessor, network::cutFromCallers, processes::forceUndos);
         maybe(network::isolate, network::isolateFromPeers, network::separateGroups, network::cutAtRandom);
         maybe(network::stallLinks, network::breakLinks, network::silenceLinks);
         maybe(

@@ -1,5 +1,6 @@
 package io.kestrel.simulator.fault;
 
+import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.SimLink;
@@ -71,6 +72,12 @@ record ProcessFaults(World world, Targets targets, Episodes episodes) {
         SimHost host = targets.replica().host();
         host.setStepNs(world.spread(50 * World.MICROS, 2 * World.MILLIS));
         episodes.endLater(() -> host.setStepNs(0));
+    }
+
+    void forceUndos() {
+        SimReplica replica = targets.replica();
+        replica.setUndoChance(1.0 / (double) world.spread(2, 20));
+        episodes.endLater(() -> replica.setUndoChance(0));
     }
 
     void nearlyFillDisk() {
