@@ -148,13 +148,6 @@ final class Checks implements Runnable {
         return issuerOf(ticket).locate(ticket, field, size);
     }
 
-    /** For a pointer that was made from a ticket in an earlier epoch. */
-    static void requireUnmoved(long ticket, long pointer) {
-        if (issuerOf(ticket).address + offsetOf(ticket) != pointer) {
-            throw issuerOf(ticket).misuse("a pointer that was kept while its array moved", offsetOf(ticket));
-        }
-    }
-
     long pointerToWrite(long ticket, long field, int size) {
         long rights = ticket >>> RIGHTS_SHIFT;
         long offset = offsetOf(ticket);

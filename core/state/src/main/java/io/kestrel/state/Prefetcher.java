@@ -11,18 +11,14 @@ public final class Prefetcher {
     public static final int LINE_BYTES = 64;
 
     private final long[] addresses;
-    /** Only the checked mode's addresses are no pointers. It keeps them here. */
-    private final long[] tickets;
 
     private int size;
-    private int fetched;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
     private int sum;
 
     public Prefetcher(int capacity) {
         addresses = new long[capacity + 3];
-        tickets = new long[Checks.ON ? capacity : 0];
     }
 
     /** The address must stay valid until {@link #fetch}. Its record may be free. */
@@ -62,43 +58,19 @@ public final class Prefetcher {
 
     /** Fetches what has been listed, and forgets it. */
     public void fetch() {
-        fetchAndKeep();
-        clear();
-    }
-
-    /** Fetches what has been listed since the last call. */
-    public void fetchAndKeep() {
-        for (int at = fetched; Checks.ON && at < size; at++) {
-            tickets[at] = addresses[at];
-            addresses[at] = Checks.pointerToRead(Fields.evenIfFree(tickets[at]), 0, Integer.BYTES);
-        }
-        read(fetched);
-        fetched = size;
-    }
-
-    /** Fetches all that was kept once more. Their memory's {@link Memory#moves} must not have changed since. */
-    public void fetchAgain() {
         for (int at = 0; Checks.ON && at < size; at++) {
-            Checks.requireUnmoved(tickets[at], addresses[at]);
+            addresses[at] = Checks.pointerToRead(Fields.evenIfFree(addresses[at]), 0, Integer.BYTES);
         }
-        read(0);
-    }
-
-    public void clear() {
-        size = 0;
-        fetched = 0;
-    }
-
-    private void read(int first) {
         long[] listed = addresses;
         int count = size;
-        if (first == count) {
+        size = 0;
+        if (count == 0) {
             return;
         }
         // A second loop for the remainder could leave this one unused while it is compiled, and then twice as slow.
-        listed[count] = listed[count + 1] = listed[count + 2] = listed[first];
+        listed[count] = listed[count + 1] = listed[count + 2] = listed[0];
         int read = 0;
-        for (int at = first; at < count; at += 4) {
+        for (int at = 0; at < count; at += 4) {
             read += UnsafeApi.getInt(listed[at])
                     + UnsafeApi.getInt(listed[at + 1])
                     + UnsafeApi.getInt(listed[at + 2])

@@ -65,14 +65,6 @@ public final class TestOms {
         T giveTo(OmsMachine machine);
     }
 
-    /** An input that a machine can be shown beforehand. */
-    private record Foreseeable<T>(LogCommand command, Input<T> input) implements Input<T> {
-        @Override
-        public T giveTo(OmsMachine machine) {
-            return input.giveTo(machine);
-        }
-    }
-
     private record Snapshot(
             Image image, ByteArrayOutputStream bytes, Map<String, TestStream> streams, List<Input<?>> laterInput) {}
 
@@ -112,10 +104,10 @@ public final class TestOms {
         items.accept(batch);
         long now = timeMs;
         var submit = new LogCommand.Submit(batch.view(), tickMs, 1);
-        input(new Foreseeable<>(submit, to -> {
+        input(to -> {
             to.onSubmit(submit, now);
             return true;
-        }));
+        });
     }
 
     public boolean offer(String stream, Block block) {
@@ -128,9 +120,7 @@ public final class TestOms {
     }
 
     NodeMessage.@Nullable Refusal offer(String stream, Excerpt excerpt) {
-        return input(new Foreseeable<>(
-                        new LogCommand.Intake(stream, excerpt),
-                        to -> Optional.ofNullable(to.onExcerpt(stream, excerpt))))
+        return input(to -> Optional.ofNullable(to.onExcerpt(stream, excerpt)))
                 .orElse(null);
     }
 
@@ -294,7 +284,7 @@ public final class TestOms {
             throw new UncheckedIOException(e);
         }
         OmsMachine restored = applyAndUndo(from.laterInput, loaded, from.streams);
-        replayForeseeing(from.laterInput, restored);
+        from.laterInput.forEach(input -> finish(input, restored));
         assertThat(restored.digest()).isEqualTo(machine.digest());
         assertThat(from.streams.keySet()).isEqualTo(streams.keySet());
         from.streams.forEach((name, stream) ->
@@ -337,21 +327,6 @@ public final class TestOms {
                         .isEqualTo(machine.onQuery(query));
             }
         });
-    }
-
-    /** The first machine foresaw nothing. This one is shown most inputs, up to four early, and some at the wrong time. */
-    private void replayForeseeing(List<Input<?>> inputs, OmsMachine to) {
-        SplittableRandom random = new SplittableRandom(inputs.size());
-        int shown = 0;
-        for (int at = 0; at < inputs.size(); at++) {
-            for (int limit = Math.min(inputs.size(), at + random.nextInt(6)); shown < limit; shown++) {
-                int which = random.nextInt(8) == 0 ? random.nextInt(inputs.size()) : shown;
-                if (inputs.get(which) instanceof Foreseeable<?> input) {
-                    to.foresee(input.command);
-                }
-            }
-            finish(inputs.get(at), to);
-        }
     }
 
     private <T> T input(Input<T> input) {

@@ -85,10 +85,6 @@ public final class Settlement {
         this.changes = changes;
     }
 
-    public void foresee(Excerpt excerpt) {
-        results.foresee(excerpt);
-    }
-
     /** The ID through which a matching group's results have been settled. */
     public long settledThrough(int group) {
         return results.lastId(group);

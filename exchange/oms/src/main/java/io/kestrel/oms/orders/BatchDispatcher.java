@@ -43,11 +43,7 @@ public final class BatchDispatcher {
         shed = new ShedRun(state, desk);
         this.sessions = sessions;
         lookahead = new RequestLookahead(state);
-        runs = new Runs<>(state, () -> new RequestRun(venue, tick::batchMs), lookahead::run);
-    }
-
-    public void foresee(DirectBuffer items) {
-        runs.foresee(items);
+        runs = new Runs<>(new RequestRun(venue, tick::batchMs), lookahead::run);
     }
 
     public void onBatch(DirectBuffer items, long timeMs) {

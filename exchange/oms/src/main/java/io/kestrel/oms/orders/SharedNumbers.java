@@ -36,7 +36,7 @@ final class SharedNumbers {
         accounts = state.accounts;
         this.desk = desk;
         this.record = record;
-        runs = new Runs<>(state, () -> new RequestRun(state.venue, () -> 0), new RequestLookahead(state)::run);
+        runs = new Runs<>(new RequestRun(state.venue, () -> 0), new RequestLookahead(state)::run);
     }
 
     /** Gives the request the account's next number, and has it decided unless {@code screened} is a refusal already. */

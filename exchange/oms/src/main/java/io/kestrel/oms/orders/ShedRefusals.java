@@ -104,7 +104,6 @@ final class ShedRefusals {
         for (int at = 0; at < doubtful.size; at++) {
             doubtful.keys[at] = OrderPages.hash(slot, run.requests[doubtful.owners[at]].target);
         }
-        run.lines.clear();
         doubtful.locate(state.pages.index(), run.lines);
         run.lines.fetch();
         doubtful.resolve(state.pages.index());

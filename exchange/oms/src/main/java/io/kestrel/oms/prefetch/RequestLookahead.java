@@ -66,22 +66,22 @@ public final class RequestLookahead {
         accounts.findAndList(slots, count, lines);
         listBuckets(requests, lines);
         listTargetsBuckets(requests, lines);
-        lines.fetchAndKeep();
+        lines.fetch();
 
         listWindows(requests, count, lines);
         listFunds(requests, lines);
         pages.list(entering, lines);
         changing.resolve(pages.index());
         pages.list(changing, lines);
-        lines.fetchAndKeep();
+        lines.fetch();
 
         run.likelyOrders = entering.size;
         run.likelyPages = listPageTurns(requests, lines);
         listTargets(requests, lines);
-        lines.fetchAndKeep();
+        lines.fetch();
 
         listTargetsFunds(requests, lines);
-        lines.fetchAndKeep();
+        lines.fetch();
         amends.fetchVersions(targets, changing.size, lines);
     }
 

@@ -52,19 +52,19 @@ final class ResultLookahead {
         hashPages(run.slots);
         named.locate(pages.index(), lines);
         listBuckets(results, run.slots, lines);
-        lines.fetchAndKeep();
+        lines.fetch();
 
         named.resolve(pages.index());
         pages.list(named, lines);
         System.arraycopy(named.keys, 0, run.likelyPages, 0, named.size);
         listProceeds(lines);
-        lines.fetchAndKeep();
+        lines.fetch();
 
         listOrders(lines);
-        lines.fetchAndKeep();
+        lines.fetch();
 
         int changed = listFunds(run.slots, lines);
-        lines.fetchAndKeep();
+        lines.fetch();
         amends.fetchVersions(records, changed, lines);
     }
 

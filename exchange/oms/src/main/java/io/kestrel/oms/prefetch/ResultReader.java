@@ -45,11 +45,7 @@ public final class ResultReader {
         this.omsGroup = omsGroup;
         lastPicked = state.memory.array(Instrument.MAX_MATCHING_GROUP + 1);
         readThrough = state.memory.array(Instrument.MAX_MATCHING_GROUP + 1);
-        runs = new Runs<>(state, () -> new ResultRun(omsGroup), new ResultLookahead(state)::run);
-    }
-
-    public void foresee(Excerpt excerpt) {
-        runs.foresee(excerpt.messages());
+        runs = new Runs<>(new ResultRun(omsGroup), new ResultLookahead(state)::run);
     }
 
     /** Returns the last sequence that this group had been given when the excerpt's last result arose, or 0 if unknown. */

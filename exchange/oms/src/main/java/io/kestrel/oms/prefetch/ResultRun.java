@@ -38,7 +38,7 @@ public final class ResultRun extends Run {
         try {
             readResults(excerpt);
         } catch (MalformedException e) {
-            // Only in one that is foreseen. It will be refused as incomplete.
+            // No input may make a machine throw.
             count = 0;
             end = excerpt.length();
         }

@@ -187,7 +187,7 @@ public final class Amends {
             }
             left = kept;
             lines.addAll(pool, fetching, left);
-            lines.fetchAndKeep();
+            lines.fetch();
         }
     }
 

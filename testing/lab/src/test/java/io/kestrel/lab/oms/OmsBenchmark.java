@@ -28,7 +28,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Times what one order-management replica does with committed entries: the machine, its outboxes and its message
+ * Times what one order-management replica does with its entries: the machine, its outboxes and its message
  * buffers, with no disk or socket. Each phase's log is made first, and then applied. {@code oms/bench} runs it.
  */
 final class OmsBenchmark {
@@ -38,7 +38,7 @@ final class OmsBenchmark {
     private static final int WARM_UP_MILLIONS = 4;
     private static final int USUAL_BATCH = 300;
     private static final String COLD = "cold";
-    private static final String FORESEEN = "foreseen";
+    private static final String REPLAYED = "replayed";
 
     /** What a cold phase reads between two entries, in place of the sockets and the other processes: four times the second cache. */
     private static final int EVICTED_WORDS = (4 << 20) / Long.BYTES;
@@ -47,6 +47,7 @@ final class OmsBenchmark {
     private final MachineAdapter adapter;
     private final ByteBuffer chunk = ByteBuffer.allocate(128 << 10);
     private final long[] otherMemory = new long[64 * EVICTED_WORDS];
+    private boolean appliesEarly;
     private int evictions;
     private long index;
     private @Nullable Image image;
@@ -102,7 +103,7 @@ final class OmsBenchmark {
         Map<Pass, Histogram> passNs = new EnumMap<>(Pass.class);
         Stream.of(Pass.values()).forEach(pass -> passNs.put(pass, new Histogram(3)));
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-        long foreseeingNs = 0;
+        appliesEarly = !phase.contains(REPLAYED);
         long allocated = -threads.getCurrentThreadAllocatedBytes();
         for (Entry entry : entries) {
             if (phase.startsWith(COLD)) {
@@ -110,12 +111,6 @@ final class OmsBenchmark {
             }
             if (image != null && entry.pass() == Pass.REQUESTS) {
                 image.writeTo(chunk.clear());
-            }
-            if (phase.contains(FORESEEN)) {
-                foreseeingNs += timedForesee(entry.command());
-            }
-            if (phase.endsWith(COLD)) {
-                evictCaches();
             }
             requireNonNull(passNs.get(entry.pass())).recordValue(timedApply(entry.command()));
         }
@@ -140,20 +135,13 @@ final class OmsBenchmark {
         }
         System.out.printf(
                 Locale.ROOT,
-                "%s: %.0f ns a request%s; %d beforehand; %d open, %d bytes allocated a request, digest %x%n",
+                "%s: %.0f ns a request%s; %d open, %d bytes allocated a request, digest %x%n",
                 phase,
                 allNs / requests,
                 passes,
-                foreseeingNs / requests,
                 oms.openOrders(),
                 allocated / requests,
                 adapter.digest());
-    }
-
-    private long timedForesee(DirectBuffer command) {
-        long startNs = System.nanoTime();
-        adapter.foresee(command);
-        return System.nanoTime() - startNs;
     }
 
     private long timedApply(DirectBuffer command) {
@@ -163,8 +151,16 @@ final class OmsBenchmark {
     }
 
     private void apply(DirectBuffer command) {
+        boolean early = appliesEarly && adapter.mayApplyEarly(command);
+        adapter.beginStretch(early);
         adapter.apply(++index, RecordedLog.TIME_MS, command);
-        for (adapter.deliver(); adapter.isPaused(); adapter.deliver()) {
+        if (early) {
+            adapter.stage();
+            adapter.deliverStaged();
+        } else {
+            adapter.deliver();
+        }
+        for (adapter.beginStretch(false); adapter.isPaused(); adapter.deliver()) {
             adapter.resume();
         }
         adapter.release(index);
