@@ -23,10 +23,13 @@ class FirstBatchTest {
         List<SimHost> others =
                 group.hosts().stream().filter(host -> !host.equals(former)).toList();
 
+        // No leader may be found before the gateway has the order and is paused.
+        others.forEach(SimHost::pause);
         former.crash();
         alice.order(1, true, GTC);
         floor.world.runFor(3 * World.MILLIS);
         floor.gatewayHost.pause();
+        others.forEach(SimHost::resume);
         others.forEach(host -> host.jumpWallClock(-60_000));
         floor.world.runFor(World.SECONDS);
 
