@@ -30,7 +30,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -120,8 +119,7 @@ public final class TestOms {
     }
 
     NodeMessage.@Nullable Refusal offer(String stream, Excerpt excerpt) {
-        return input(to -> Optional.ofNullable(to.onExcerpt(stream, excerpt)))
-                .orElse(null);
+        return input(to -> Optional.ofNullable(to.onExcerpt(stream, excerpt))).orElse(null);
     }
 
     public void startRules(int version) {

@@ -127,9 +127,10 @@ class EarlyApplyTest {
         assertThat(old.machine().trimLimit("trades-1")).isEqualTo(lastId).isGreaterThan(committedId);
         assertThat(((BusMachine) old.machine()).list()).isEqualTo(committed);
         assertThat(scenario.sentBy(old))
-                .flatMap(sent -> sent instanceof NodeMessage.Tail tail && tail.stream().equals("trades-1")
-                        ? List.of(tail.consumedId())
-                        : List.of())
+                .flatMap(sent ->
+                        sent instanceof NodeMessage.Tail tail && tail.stream().equals("trades-1")
+                                ? List.of(tail.consumedId())
+                                : List.of())
                 .containsOnly(committedId);
         scenario.group("bus-1").others(old).forEach(peer -> peer.host().pause());
         scenario.awaitLog(old, UNDID);
@@ -277,7 +278,8 @@ class EarlyApplyTest {
      *
      * @return the last entry that the leader had committed
      */
-    private static long loseEntriesThatAFollowerHasComputed(Scenario scenario, SimReplica leader, IntConsumer beforeEach) {
+    private static long loseEntriesThatAFollowerHasComputed(
+            Scenario scenario, SimReplica leader, IntConsumer beforeEach) {
         SimReplica unsynced = scenario.peersOf(leader).get(0);
         SimReplica unreached = scenario.peersOf(leader).get(1);
         scenario.exchange.await(

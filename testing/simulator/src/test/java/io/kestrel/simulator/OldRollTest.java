@@ -156,7 +156,8 @@ class OldRollTest {
 
         Stream.of(d, e, lagging).forEach(Machine::start);
 
-        site.await("it follows", () -> lagging.follows(d) || lagging.follows(e));
+        // The others bring it up to date before the election, so it may win.
+        site.await("it has voted", () -> lagging.follows(d) || lagging.follows(e) || lagging.leads());
     }
 
     @Test

@@ -95,7 +95,8 @@ enum PlantedBug {
             "agreement.onCut(index);",
             "",
             // A check at the same index would settle the dispute at once.
-            () -> IntStream.of(2, 4, 6).forEach(new EarlyApplyTest()::aCutDuringAStretchLeavesNoDigestToStartAFalseDispute)),
+            () -> IntStream.of(2, 4, 6)
+                    .forEach(new EarlyApplyTest()::aCutDuringAStretchLeavesNoDigestToStartAFalseDispute)),
     OPINION_FROM_ANOTHER_TERM(
             "replication/raft/SecondOpinions",
             "history.log.termAt(applier.reachedIndex()) == ask.term()",

@@ -274,7 +274,8 @@ public final class GroupLink {
             // The others are asked one probe early. If they are as slow to answer as the leader, the group is just far
             // away.
             boolean missed = missedProbes >= LOST_PROBES - 1 && (listener.needsLeader() || listener.takesStandIn());
-            // A leader is asked even while it is heard, or a distant one would fall silent a round trip after each spell of traffic.
+            // A leader is asked even while it is heard, or a distant one would fall silent a round trip after each
+            // spell of traffic.
             boolean isLeader = link != null && link.equals(leader);
             if (link != null && (nowNs - probedNs >= (isLeader ? QUICK_PROBE_NS : PROBE_NS) || (quick && missed))) {
                 if (probedNs - heardNs > SILENT_NS) {

@@ -68,7 +68,8 @@ public final class GroupClock {
     void poll(long nowNs, boolean leads) {
         leading = leads;
         long nowMs = millisOf(nowNs);
-        // A tick from beyond this member's term is ignored, so one that has restarted asks again once it knows the term.
+        // A tick from beyond this member's term is ignored, so one that has restarted asks again once it knows the
+        // term.
         if (nowMs >= nextAskMs || askedTerm != history.term()) {
             askedTerm = history.term();
             nextAskMs = nowMs + ASK_EVERY_MS;
