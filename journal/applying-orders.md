@@ -34,6 +34,8 @@ Three million orders a second leave 333.
 
 ## Doing half of it during the commit
 
+This has since given way to [doing all of it](early-apply.md).
+
 Decoding and looking ahead change nothing, and the loop is idle while an entry is being synced. So it does both then
 (6dc0b5e). The work is kept, and used only for the very same bytes while no table has moved, no account has been opened, no
 instrument listed and no rules started. Its lines are fetched once more at the apply, since the thread may have lost its core.
