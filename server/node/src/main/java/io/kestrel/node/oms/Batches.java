@@ -56,7 +56,6 @@ final class Batches {
     private List<Part> parts = new ArrayList<>();
     private long proposedNs;
     private int unappliedBytes;
-    private int unreleasedEntries;
 
     Batches(
             Platform platform,
@@ -111,7 +110,7 @@ final class Batches {
             return;
         }
         long syncNs = replica.steadySyncNs();
-        long gapNs = syncNs + (unreleasedEntries == 0 ? 0 : Math.min(2 * syncNs, MOST_EXTRA_GAP_NS));
+        long gapNs = syncNs + Math.min(2 * syncNs, MOST_EXTRA_GAP_NS);
         if (nowNs - proposedNs >= gapNs) {
             proposedNs = nowNs;
             propose();
@@ -129,7 +128,6 @@ final class Batches {
         waiting.clear();
         parts.clear();
         unappliedBytes = 0;
-        unreleasedEntries = 0;
         entry.clear();
     }
 
@@ -155,7 +153,6 @@ final class Batches {
         }
         List<Part> proposed = parts;
         parts = new ArrayList<>();
-        unreleasedEntries++;
         proposer.propose(clock.entryFor(entry.view()), applied -> onApplied(proposed, applied));
         entry.clear();
     }
@@ -172,9 +169,6 @@ final class Batches {
     }
 
     private void onApplied(List<Part> proposed, Applied applied) {
-        if (--unreleasedEntries == 0 && !parts.isEmpty()) {
-            platform.wakeBy(proposedNs + replica.steadySyncNs());
-        }
         for (Part part : proposed) {
             unappliedBytes -= part.bytes;
             part.gateway.onAnswered(part.bytes);
