@@ -22,6 +22,10 @@ final class Pace {
         this.intervalNs = intervalNs;
     }
 
+    boolean isSet() {
+        return intervalNs > 0;
+    }
+
     void keepCoreWhileBusy() {
         keepsCore = true;
     }
