@@ -202,10 +202,6 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         pace.set(intervalNs);
     }
 
-    boolean isPaced() {
-        return pace.isSet();
-    }
-
     /**
      * Has a paced loop spin through its rests once it is a quarter busy, yielding to any thread that wants its core. On a busy
      * machine, a loop that sleeps is sometimes late by tens of milliseconds. Called on the loop.
@@ -461,9 +457,6 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         }
         hasDeadline = false;
 
-        if (network.arrivals.poll(nowNs)) {
-            wakeBy(pace.nextPollNs());
-        }
         boolean workLeft = inputLeft;
         for (int i = 0; i < cycles.size() && running; i++) {
             workLeft |= cycles.get(i).run(nowNs);

@@ -23,7 +23,7 @@ final class ListeningSockets {
     private static final int BACKLOG = 65_535;
 
     /** Accepting is cheap, and a full listen queue costs whoever it drops a second. */
-    private static final int ACCEPTS_PER_TURN = 64;
+    private static final int ACCEPTS_PER_TURN = 4_096;
 
     private static final long RETRY_ACCEPT_MS = 100;
 

@@ -22,10 +22,6 @@ final class Pace {
         this.intervalNs = intervalNs;
     }
 
-    boolean isSet() {
-        return intervalNs > 0;
-    }
-
     void keepCoreWhileBusy() {
         keepsCore = true;
     }

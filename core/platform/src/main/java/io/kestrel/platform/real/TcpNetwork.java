@@ -37,8 +37,6 @@ final class TcpNetwork implements Network {
 
     private final Allowance peerEvents = new Allowance(System.nanoTime(), 100 * PEER_EVENT_NS, PEER_EVENT_NS);
 
-    final Arrivals arrivals = new Arrivals();
-
     /** Accepted links that have yet to prove a key, oldest first. */
     private final Set<TcpLink> strangers = new LinkedHashSet<>();
 
@@ -59,13 +57,7 @@ final class TcpNetwork implements Network {
     public void listen(Address address, int maxFrameBytes, Link.Listener listener) {
         requireLoop();
         KeyCheck keys = loop.keys();
-        host.ports().join(address, host.tls(), loop, (fd, peer) -> {
-            if (loop.isPaced()) {
-                arrivals.add(loop.nanoTime(), () -> accept(fd, peer, keys, maxFrameBytes, listener));
-            } else {
-                accept(fd, peer, keys, maxFrameBytes, listener);
-            }
-        });
+        host.ports().join(address, host.tls(), loop, (fd, peer) -> accept(fd, peer, keys, maxFrameBytes, listener));
     }
 
     @Override
@@ -139,7 +131,6 @@ final class TcpNetwork implements Network {
 
     /** Netty closes the other sockets when its loop shuts down. */
     void close() {
-        arrivals.beginAll();
         List.copyOf(tied).forEach(link -> link.abort("closed by this end"));
         host.ports().leave(loop);
     }
