@@ -16,7 +16,7 @@ Three of them took 2.2 cores at 300,000/s on the quiet machine: sealing 0.69, po
 | Cheaper sealing | The profile is flat: zstd 15%, rows into columns 17%, decoding 20%, the first pass 18%, fetching 7%. Scattering each row into columns as it is added, with a copy for columns without nulls, was 5 to 15% slower for one part of a million messages (e6becd5d). Reverted |
 | One seals, and the others check every row against their spools | Not built. By that profile, decoding both the spool and the file costs two thirds of sealing |
 | Two seal, and the third copies if their files are equal | Not built. It saves half as much, and needs two answers |
-| **One seals, and the others copy its files** | 0.92 cores became 0.32, and serving the files takes 0.01 (crowded, one run each) |
+| **One seals, and the others copy its files** | 0.92 cores became 0.32, and serving the files takes 0.01 (crowded, one run each). With two groups of each kind on the EPYC, 1.17 became 0.65 |
 
 We first took the last for weaker, since one flipped bit in the sealer's memory would now reach every copy. But no copy's rows were ever compared with another's of the same IDs: `verify` and the mending compare the files' own checksums and the
 stream's checksum at the part's end. So such a flip was not found before either, and a reader got it from one ledger in three. It is now a third as likely, and cannot be put right from another ledger by hand.
@@ -51,7 +51,7 @@ Generated code or method handles would be quicker still, but would slow every co
 
 ## The compilers
 
-We suspected code that the warm-up misses, or that is thrown away. Java's flight recorder showed neither: at most one deoptimization in a replica in 12 s.
+We suspected that compiled code is thrown away, but Java's flight recorder showed at most one deoptimization in a replica in 12 s.
 
 | Compilers' cores on the quiet machine, in the 12 s from second 8 | Replicas and gateways | Ledgers |
 | --- | --- | --- |
@@ -61,7 +61,8 @@ We suspected code that the warm-up misses, or that is thrown away. Java's flight
 | 300,000/s, two groups of each kind, from second 6 | 1.24 | 0.68 |
 
 - **A venue of under 1,000 accounts gets no full warm-up,** by design. So a quarter of the "idle" figure was a first compilation, which ends within minutes.
-- **With more groups, the warm-up runs out of time.** Each replica needs about 30 core-seconds, and all share the host for 13 s. What is left is ordinary code, such as `Inlet.take` and `RequestLookahead.run`.
+- **With more groups, the cause is not found.** What compiles is ordinary code, such as `Inlet.take` and `RequestLookahead.run`. Every node had used up its 13 s, so we guessed that it needs longer. With 26 s, order management's
+  and matching's compilers took 1.06 cores against 0.95 (one run, 54 s withheld), so that was dropped. The practice has one group of each kind and a small book, and that is the next thing to try.
 - **Ledgers are not warmed up.** A ledger's first part takes 1.5 s to seal, and later ones 0.7. No order waits for that.
 
 Less inlining does not shrink the work much. One warm-up makes 1,600 compilations with 35,000 inlined calls, and no callee is over 5% of them. `InlineFrequencyCount=4000` and `InlineSmallCode=1000` took the optimizing compiler from 8.3 s
