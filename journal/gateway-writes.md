@@ -105,4 +105,4 @@ carries traders of both gateways, and dialled for all the lost ones at once. Cel
 | Each carry one gateway's, which starts two handshakes a turn | 92, 125, 123 | 1,457, 1,694, 1,768 |
 
 The second row is what independent traders would see, about ten times their usual wait for 1.5 s. Rationing handshakes did not help it. Its worst
-half second is the third, so the resends and missed reports that follow the logons are the next suspect. The target is missed.
+half second is the third, so the resends and missed reports that follow the logons are the next suspect. The target is missed. [A later trial](lost-gateway.md) has figures at full size.

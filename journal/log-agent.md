@@ -144,3 +144,17 @@ waited 0.2 ms, against 0.05 on an idle one.
 
 `ReplayTest` did count on its log's length. Its 5,000 requests now make 3,217 entries, a tenth fewer, so replays ended early. And one check followed a divergence at entry 3,036, where it takes
 two to contradict a node, which is [S15](bug-s15-diverged-leader-beside-a-replay.md). It now has 6,500 requests, and asserts that two follow. The test of S15 itself now makes sure that its command follows the last check.
+
+## The gap again, once entries are applied while they sync
+
+An entry is now released about two syncs after it is proposed, so three looked too many. db0419bc (reverted) proposes one sync after the last entry if that has been released, and otherwise keeps the gap. It would widen
+by itself when cores or the disk are short. Cells are mean ms of the middle tenth of answers at 300,000/s over 40,000 connections, one run each.
+
+| | Seconds withheld | Into an entry | The three commits | An answer's p50 / p99 |
+| --- | --- | --- | --- | --- |
+| **Three syncs** | 16 | 1.45 | 3.55 | 9.0 / 40.8 |
+| The new rule | 93 | | | 19.2 / 90 |
+| That, with at most two syncs, and polls every 0.3 ms | 15 | 1.23 | 4.77 | 10.5 / 30.3 |
+
+The host was too noisy to decide, but the one fair pair repeats the earlier finding: what the way in gains, the commits lose. By arithmetic the rule can gain 0.2 ms, half of the 0.4 that it takes off the gap.
+The least of 0.3 ms needs a gateway that does not rest and an entry for each sync, and [that filled the machine](gateway-pace.md#three-loops). It may pay where gateways and groups have hosts of their own, which was not tried.

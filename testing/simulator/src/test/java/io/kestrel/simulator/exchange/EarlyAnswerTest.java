@@ -73,6 +73,30 @@ public class EarlyAnswerTest {
         assertThat(answeredNs - earlyNs).isGreaterThan(2 * DELAY_NS - World.MILLIS);
     }
 
+    /** See {@link StepsTest}. */
+    @Test
+    void itTakesFourStepsBetweenZonesWhereTheReportTakesSix() {
+        long stepNs = 12 * World.MILLIS;
+        for (String name : List.of("oms-1", "matching-1")) {
+            Group group = floor.exchange.group(name);
+            for (SimReplica follower : group.others(floor.exchange.awaitLeader(group))) {
+                for (SimHost other : floor.world.hosts()) {
+                    floor.world.network().delay(other, follower.host(), stepNs);
+                    floor.world.network().delay(follower.host(), other, stepNs);
+                }
+            }
+        }
+        for (int i = 0; i < 10; i++) {
+            settle();
+        }
+        long sentNs = floor.world.nowNs();
+
+        send(TradingFloor.request(true, GTC));
+
+        assertThat((earlyNs - sentNs) / stepNs).isEqualTo(4);
+        assertThat((answeredNs - sentNs) / stepNs).isEqualTo(6);
+    }
+
     @Test
     public void itSaysWhatTheReportWillAmongOthersOrdersAndNothingOfARefusalOrAMassCancel() {
         Seat bob = floor.logOn(ALICE + 1, WATCHED);
