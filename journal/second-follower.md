@@ -58,4 +58,4 @@ The leader sorts before its turn's sends leave, and the way back is a queue in t
 **Decision.** The leader is the second source only if its least round trip, of the latest 8 to 16 probes, is 0.5 ms shorter than every follower's. Scans for missed reports stay with the follower.
 If that leader dies, the loop makes no new subscription for 1.2 to 2.4 s, for the reason of [W4](bug-w4-new-leader-clears-subscriptions.md).
 
-An answer now takes 12 steps between zones with five replicas, where it took 14. Its cost to a leader in real zones was not timed.
+With entries applied while they sync, an answer takes 6 steps between zones and not 8, with three replicas or five. Its cost to a leader in real zones was not timed.

@@ -27,7 +27,7 @@ public class StepsTest {
     private long submittedNs;
 
     @ParameterizedTest(name = "{0} replicas")
-    @CsvSource({"3, 8, 8", "5, 8, 8"})
+    @CsvSource({"3, 6, 8", "5, 6, 8"})
     public void anOrderTakesNoMoreStepsThanItDid(int replicas, long mostForAnAnswer, long mostForATrade) {
         Exchange exchange = openAcrossZones(replicas);
 
