@@ -158,7 +158,7 @@ class SheddingTest {
         Action action = List.of(Action.CANCEL, Action.REDUCE, Action.REPLACE, Action.AMEND)
                 .get(random.nextInt(20) < 17 ? 0 : random.nextInt(4));
         Request request = random.nextBoolean()
-                ? trader.order(1, true, 1L << random.nextInt(4) * 11, 2)
+                ? trader.order(1, true, 1L << (random.nextInt(4) * 11), 2)
                 : trader.change(action, Math.max(1, number - random.nextInt(1 << random.nextInt(10))), 1, 1);
         request.number = number;
         request.deadlineMs = random.nextInt(20) == 0 ? 1 : random.nextBoolean() ? 0 : 1L << 50;
