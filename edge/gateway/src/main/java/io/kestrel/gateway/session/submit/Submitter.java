@@ -300,7 +300,9 @@ public final class Submitter implements GroupLink.Listener {
         /** Of its oldest request, as of when it was queued. For a turn that sheds, it is that moment. */
         private long firstDeadlineMs;
 
-        private boolean turnSheds;
+        /** What is left of a backlog that is being shed. It keeps its place for that, or a run for each round of the line would set its rate. */
+        private int shedLeftBytes;
+
         private boolean mayShed = true;
 
         private boolean paused;
@@ -432,8 +434,11 @@ public final class Submitter implements GroupLink.Listener {
             queued = !closed;
             if (queued && !hasRound()) {
                 held.add(this);
+            } else if (queued && shedLeftBytes > 0 && cheapLeftBytes > 0) {
+                late.add(this);
             } else if (queued) {
-                turnSheds = mayShed && hasBacklog() && cheapLeftBytes > 0 && lag.isOverdue(backlog.bytes(), polledNs);
+                boolean turnSheds = mayShed && hasBacklog() && cheapLeftBytes > 0 && lag.isOverdue(backlog.bytes(), polledNs);
+                shedLeftBytes = turnSheds ? backlog.bytes() : 0;
                 firstDeadlineMs = turnSheds ? clock.timeAt(polledNs) : backlog.firstDeadlineMs(head, prefix);
                 boolean isLate = firstDeadlineMs != 0 && firstDeadlineMs < clock.timeAt(polledNs);
                 (turnSheds || isLate ? late : turns).add(this);
@@ -441,7 +446,7 @@ public final class Submitter implements GroupLink.Listener {
         }
 
         private void takeTurn(int mostBytes) {
-            if (turnSheds && hasBacklog()) {
+            if (shedLeftBytes > 0 && hasBacklog()) {
                 shed(mostBytes);
             } else {
                 serve(mostBytes);
@@ -462,6 +467,7 @@ public final class Submitter implements GroupLink.Listener {
             int roomBytes = Math.min(batchLimitBytes, WINDOW_BYTES - unconfirmed.bytes()) - batch.length();
             int moved = backlog.shedTo(batch, (int) Math.min(cheapLeftBytes, Math.min(mostBytes, roomBytes)));
             count(-moved);
+            shedLeftBytes -= moved;
             cheapLeftBytes -= moved;
             roundLeftBytes -= 1 + moved / STALE_PARTS;
             window.onShed(moved, everSubmittedBytes());

@@ -160,6 +160,20 @@ class SubmitterTest {
         assertThat(traders.stream().mapToLong(trader -> trader.shed).sum()).isEqualTo(refused);
     }
 
+    /** A round of turns takes longer than a heavy trader's requests may wait, so nearly all wait to be shed at once. */
+    @Test
+    void theHeaviestKeepsUpAmongManyThatAreShed() {
+        Trader heaviest = new Trader(100_000);
+        IntStream.range(0, 300).forEach(crowd -> new Trader(600));
+        offerAfterSomeCalm(6);
+        trade(4);
+        heaviest.forgetWaits();
+
+        trade(3);
+
+        assertThat(heaviest.worstWaitMs()).isLessThan(500);
+    }
+
     @Test
     void aBurstIsNotShed() {
         offerAfterSomeCalm(3);
