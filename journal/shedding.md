@@ -55,3 +55,36 @@ Runs take no ordinary turns. So whatever they could carry to matching without bo
 
 `load` and `bench` promise that their requests wait however long it takes, so that no speed is won by refusing. The first version forgot that, and two runs at 1 million a second failed on a refusal.
 A logon can now ask never to be shed. Taking "no deadline" for that would have left WebSocket and binary traders, who have none by default, as they were.
+
+## What a refusal costs
+
+To serve four fifths of capacity at three times it, a refusal may cost 9% of an order. Run alone on a crowded machine, with 1,000 accounts of `steady` and 6% of the shed requests live cancels, in processor time:
+
+| | A shed request, ns | A served request's first pass, in the same run | Ratio |
+| --- | --- | --- | --- |
+| Through the desk, like late ones | 309 to 319 | 498 to 529 | 0.62 |
+| **`ShedRefusals`** | 131 to 176 | 308 to 461 | 0.41 |
+
+An order's three passes take a little over twice its first, so a refusal is still about a sixth of an order. **By that arithmetic about 60% is served, and the aim of 80% is missed.**
+What is left is decoding 22%, the templates 21%, looking for targets 18%, the live cancels 11% and the resend window 10%. The next step would have gateways mark the cancels of orders that they have shed,
+so that nothing is decoded. That is half of it, and means trusting them with a cancel.
+
+## On a cluster
+
+`bench --fault none --workload steady --connections 1000` with a surge, on 32 cores that the generator shares. One run each, on hosts that withheld much time and held about 0.9 million a second. Every answer was right.
+
+| | Withheld, s | Surge a second | Worst cancel, s | Served a second | Refused | Normal after, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Through the desk | 22 | 3.6 million | 9.1 | 77,000 | 2.7 million | 3.0 |
+| The same | 42 | 3.6 million | 9.0 | 75,000 | 2.8 million | 3.0 |
+| `ShedRefusals` | 52 | 2.2 million | 5.8 | 370,000 | 2.1 million | 0.8 |
+
+In the first two, refusals alone filled the applying thread. The third's cancel had another cause, which the model had hidden because its line of shed traders was nearly always empty. A trader got one run of 16 KiB
+for each round of that line, which is about 24,000 requests a second, and the heaviest sent twice that. With 300 more traders the model gave 6.0 s too. A backlog now keeps its place until it is gone, and the model gives under 0.5 s.
+
+## The top rate
+
+Results now wait behind fewer requests. At 1 million a second the two applies of a middle trade took 16.5 and 16.6 ms with the limit of 1 MiB, and 8.2 and 8.4 with a fixed 256 KiB. Those were different hosts.
+In turn on one slower host, 0.6.0 and this both fell behind at that rate, with a trade's p50 / p99 at 267 / 1,595 and 91 / 1,713 ms, and 19 us an order each. **So no higher rate is shown, and an order costs what it did.**
+
+The applying thread spent up to a quarter of its time yielding between stretches of 2 ms, while its loop delivered one and planned the next. Starting the next stretch before the delivery is the next thing to try. It was not built.

@@ -437,7 +437,8 @@ public final class Submitter implements GroupLink.Listener {
             } else if (queued && shedLeftBytes > 0 && cheapLeftBytes > 0) {
                 late.add(this);
             } else if (queued) {
-                boolean turnSheds = mayShed && hasBacklog() && cheapLeftBytes > 0 && lag.isOverdue(backlog.bytes(), polledNs);
+                boolean turnSheds =
+                        mayShed && hasBacklog() && cheapLeftBytes > 0 && lag.isOverdue(backlog.bytes(), polledNs);
                 shedLeftBytes = turnSheds ? backlog.bytes() : 0;
                 firstDeadlineMs = turnSheds ? clock.timeAt(polledNs) : backlog.firstDeadlineMs(head, prefix);
                 boolean isLate = firstDeadlineMs != 0 && firstDeadlineMs < clock.timeAt(polledNs);
