@@ -86,7 +86,7 @@ Early applying starts with the seventh rules, since 0.6.0 ignores digests beyond
 Those are from a crowded machine. The passes found the used accounts and counted overflowed balances. They are now made only if an undone command had opened an account, or a balance has ever overflowed.
 The bus keeps its cursors on the heap, so it lists their moves instead. What it tells a sender or order management leaves those out.
 
-Still barriers: fences, operators' calls, changes of members, guests' blocks, and calls for shared accounts. A snapshot that is due holds up early applying for one commit.
+Still barriers: fences, operators' calls, changes of members, and guests' blocks. A snapshot that is due holds up early applying for one commit.
 
 ## What the tests found
 
