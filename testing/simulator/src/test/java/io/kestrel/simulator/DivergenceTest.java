@@ -108,7 +108,9 @@ class DivergenceTest {
         SimReplica leader = scenario.awaitLeader("oms-1");
         inventMoney(leader);
         scenario.peersOf(leader).subList(0, members / 2 - 1).forEach(DivergenceTest::inventMoney);
-        delayAnswers(scenario, scenario.peersOf(leader).subList(members / 2 - 1, members - 1), leader);
+        List<SimReplica> sound = scenario.peersOf(leader).subList(members / 2 - 1, members - 1);
+        delayAnswers(scenario, sound, leader);
+        delayDigests(scenario, sound);
 
         scenario.exchange.traders().send(20);
 
@@ -128,6 +130,7 @@ class DivergenceTest {
                 () -> scenario.statusOf(leader).appliedIndex()
                         == scenario.statusOf(leader).lastIndex());
         inventMoney(leader);
+        delayDigests(scenario, scenario.peersOf(leader));
         scenario.exchange.traders().send(20);
         scenario.world.runFor(5 * World.MILLIS);
         scenario.forgetHistory();
@@ -142,6 +145,14 @@ class DivergenceTest {
     private static void delayAnswers(Scenario scenario, List<SimReplica> followers, SimReplica leader) {
         followers.forEach(
                 follower -> scenario.world.network().delay(follower.host(), leader.host(), 20 * World.MILLIS));
+    }
+
+    /** Otherwise each comes with its acknowledgement, and the dispute stops the leader as it commits. */
+    private static void delayDigests(Scenario scenario, List<SimReplica> followers) {
+        for (SimReplica follower : followers) {
+            follower.host().disk().setHung("apply", true);
+            scenario.world.after(80 * World.MILLIS, () -> follower.host().disk().setHung("apply", false));
+        }
     }
 
     static void inventMoney(SimReplica replica) {
