@@ -18,6 +18,14 @@ So the record is whole, and the wait of 20 s is gone.
 **Still open.** The new code crossed only after the load had ended, where 0.5.0 crossed under it. Its better answers therefore do not show a crossing at the peak, and under a peak that lasts the command might never get that far.
 We have not traced which fix slowed the copying. One run also failed the audit's count of lost leaders. The delay line was then late by ten election timeouts, which may be why.
 
-**To try.** Print each group's backlog during the copy. Slow admission while a new member gains nothing on its leader.
+**Traced at a lower rate,** once, with [compressed snapshots](snapshots-of-changes.md): 80,000 a second on a crowded host. The groups crossed after 51 s, under the load. We stopped the run before its record was checked.
+
+- No new member installed a snapshot. The cluster was so young that its leaders still had their whole logs, so each replayed from the first entry, the first ones while they warmed up. Order management's first took 28 s, and its second 10.
+  A member that is sent a snapshot would skip that work. So what slowed 7b976c91 may be that leaders keep more log, and not the copying. This is not confirmed at the peak.
+- Members of different groups found their leaders again within the same millisecond or so, several times. So those losses come from stalls of the delay line, which is one Python thread.
+
+It has not been run at 300,000 a second since.
+
+**To try.** Offer a snapshot to a member with an empty log, even if the log reaches back to the start. Have the second new member fetch its output from the first, within its own site. Print each group's backlog during the copy. Slow admission while a new member gains nothing on its leader.
 
 **Test.** None: it needs all of a 32-core host for four minutes.

@@ -73,3 +73,13 @@ The disk and the link are shared with the log, and unpacking can use many thread
 One thread reads and checks the chunks, and the common pool unpacks them. That thread then gathers runs in batches of 2 MiB, which the pool copies into place, where the page faults are.
 
 A fetch has 8 MiB in flight, as it already had beside a standby. It still [comes from one member](bug-rebuild-restarted-by-each-leader.md).
+
+## At size
+
+One run of `kestrel drill large-state --scale 5`: 5 million funded accounts and 10 million resting orders, on 22 cores beside other work, with 65 core-seconds withheld. A time limit ended it during its last check, so it gave no verdict, and most of its figures were lost.
+`verify` had passed its ledgers. With the leader killed 1 s into a follower's restart, the bus was silent for 2.1 s. 0.6.0 had stopped for 12 s with twice the accounts and as many orders, under another script.
+
+**Not measured:** the full size; the times of a restart, of a rebuild and of starting everything; an answer's p99 during a snapshot; and the main job's p99 with and without this change alone.
+Snapshots now come up to five times as often, and each syncs the streams' new segments. If that shows, raise `CHANGES_EVERY_NS`.
+
+**Likely next limits.** A rebuild also fetches up to 1 GiB of reports, from one peer, with a sync for each segment. No changes are saved while a whole snapshot is being copied, which by its pace takes 13 s for 3.4 GB.
