@@ -33,3 +33,12 @@ We expected the daybook's reads, an account's events being far apart. They were 
 | On four crowded cores, s | 14.8 | 7.0 | 5.1, 5.2 |
 | On 32 crowded cores, s | 9.9 | | 3.7 |
 | Processor time, s, of which compiling is 6 to 7 | 20.2 | 11.6 | 10.6 |
+
+## Against the aims
+
+One cluster with three SQLite ledgers made 20.1 million trades, on 10 cores of an AMD EPYC beside another job. The host withheld 65 s in all.
+
+| | Took | Aim |
+| --- | --- | --- |
+| `verify` | 22.3 and 21.2 s | 40 s for 70 million. At this rate those take 75 s on 10 cores, as three ledgers share them. **It was not run at that size, or on 32 cores** |
+| A statement of 629,000 lines, about 315,000 trades | 3.6, 3.3 and 3.3 s | 3 s for 350,000. **Missed narrowly.** |

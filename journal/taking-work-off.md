@@ -80,3 +80,8 @@ At 200 requests a second its threads wake about 28,000 times a second, for some 
 | Members' fitness and reach | 1,000 | They travel with acknowledgements |
 
 All but the first are how a failure is noticed, so fewer would cost failover time, and they were left. Only the ledgers were made quieter: their two loops tick every 25 ms, not 5, and an idle poster reads its cursor five times a second, not 20.
+
+## Against the aims
+
+**Both are missed, by the sums.** These changes come to about 0.7 cores at 300,000/s, and less at 200/s, where a fully warmed venue took 2.55 before them. The whole cluster was not timed again on the quiet machine for this page.
+Of the 15.9 cores at the peak, 7.0 are the gateways, mostly in the kernel. Leaders' polling is over half of the bus leader's time, and [less of it costs wait](idle-cores.md#what-was-tried).
