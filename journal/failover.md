@@ -94,3 +94,26 @@ can be neither shown nor ruled out.
 | Wiped and rebuilt (order management) | 37, 22, 22, 17, 16, 22, 16 |
 
 In the wipe's first second every log's syncs took about 10 ms, while its files were deleted from the shared disk.
+
+## The slowest answer is the restart's
+
+0.6.0's slowest answer in a run with three kills was 180 to 222 ms, and the aim is 60. We suspected the election, cold code and the backlog's sends. A build that prints the worst wait by the time when a request was due
+separated the kill from the node's restart 3 s later. Cells are ms, at 300,000/s over 40,000 connections on 32 cores, with 1 s withheld. A row is one run.
+
+| Build | Leader of | Bus silence | Worst answer from the kill | From the restart |
+| --- | --- | --- | --- | --- |
+| Before applying while syncing | Order management | 19 | 45 | 45 |
+| The same | The bus | 27 | 42 | 92 |
+| After, with three loops and a shorter gap | Matching, order management, the bus | 17, 16, 29 | 86, 46, 75 | 39, 223, 245 |
+
+After order management's kill, answers stop for about 25 ms, and a trade's wait is normal for requests that are due 50 ms later. The bus's kill hardly delays answers, which do not need it. The longest waits come in the second
+after the node is started again. The machine then has 27 of its 32 cores busy before the new process takes any, and the generator itself was 74 ms late. In the run with 92, the slowest answers lost their time on the way back through a gateway.
+So this is probably competition for one machine's cores, which separate hosts would not have. No restart was profiled, and none was timed on separate hosts.
+
+| Tried, one quiet run each | The worst answer of each kill, with its restart |
+| --- | --- |
+| **As built** | 81, 90, 118 |
+| A third loop in each gateway | 72, 78, 110 |
+| That, with every node's compilers at nice 10 | 89, 111, 98 |
+
+**The aim is missed.** The least for the kill is the 6 ms of the timeline above, and an answer's usual wait. Not tried: touching the heap later, and confining a starting node to two cores.

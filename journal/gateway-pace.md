@@ -75,7 +75,14 @@ One run each, at 300,000/s over 40,000 connections, on a host that was slow. Cel
 | Loops of each of four gateways | Seconds withheld | Back through a gateway | Gateways' cores |
 | --- | --- | --- | --- |
 | 2 | 12, 3 | 3.55, 17.9 and 3.00, 6.9 | 7.4, 7.2 |
-| **3** | 5 | 1.68, 3.7 | 7.6 |
+| 3 | 5 | 1.68, 3.7 | 7.6 |
 
-Eight loops were 80% busy, so each entry's answers queued behind the last one's. With a gateway lost, six could not have carried the load at all. A gateway now has a loop for each 5,000 of the traders
-that it would have after such a loss. Polling every 0.24 ms, with entries 1.5 syncs apart, still filled the machine: the way in fell from 1.9 to 1.0 ms, and a trade's p99 rose to 44.
+On that we gave a gateway a loop for each 5,000 of the traders that it would have after another's loss (4cb07753), which is three here. **It was reverted** after one round on a quiet host, with entries applied
+while they sync, and each leader killed and restarted in turn. Cells are ms.
+
+| Loops | Seconds withheld | A trade's p50 / p99 | An answer's | The worst answer of each kill | Cores |
+| --- | --- | --- | --- | --- | --- |
+| **2** | 2 | 7.8 / 28.7 | 10.0 / 37.3 | 81, 90, 118 | 17.5 |
+| 3 | 1 | 8.2 / 31.5 | 9.2 / 39.6 | 72, 78, 110 | 18.0 |
+
+It helps the middle answer, but no p99, and a trade pays for it on a machine this full. Polling every 0.24 ms, with entries 1.5 syncs apart, still filled the machine: the way in fell from 1.9 to 1.0 ms, and a trade's p99 rose to 44.

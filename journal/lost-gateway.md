@@ -2,7 +2,7 @@
 
 **Problem.** When one gateway is lost at peak, the others' traders waited [about ten times as long as usual](gateway-writes.md#a-lost-gateway). The aim is twice.
 
-**Capacity first.** Four gateways of two loops used 6.4 cores at 300,000/s, so three could not carry that load, let alone the logons. Loops are [now counted for the loss](gateway-pace.md#three-loops).
+**Capacity.** Four gateways of two loops used 6.4 cores at 300,000/s, so the six loops that are left need their spare writers even before the logons. All runs here had a third loop, which was [later reverted](gateway-pace.md#three-loops). Two were not timed at this size.
 
 **`bench` cannot measure it.** Its lanes carry traders of all gateways, and were themselves 230 to 244 ms late while they logged 10,000 on again. Its slowest answer was 773 ms, and waits were normal after 0.8 s.
 
@@ -13,7 +13,7 @@ whose host withheld 79 and 78 s, so they say little.
 
 | | Bystanders before | In seconds 1, 2, 3 | The crowd in seconds 1 to 4 | The last was back after |
 | --- | --- | --- | --- | --- |
-| **As built** | 28 | 50, 85, 35 | 442, 1,900, 1,982, 87 | 1,401 |
+| **All at once** | 28 | 50, 85, 35 | 442, 1,900, 1,982, 87 | 1,401 |
 | Spread | 20 | 37, 77, 28 | 348, 1,704, 196, 20 | 1,335 |
 
 Bystanders gained nothing, so it was not kept. **The aim is missed:** three times the usual wait, for a second.
