@@ -71,7 +71,7 @@ The same commits alone take 3.2 / 4.3, and the log's threads wait for a core for
 | At 1,000,000/s, where both fall behind | 74 / 615; 15 | **135 / 3,383**; 3 |
 | Fewer messages for commits, by itself, against none | | 7.29 / 16.3; 3 against 6.95 / 14.4; 3. Dropped |
 
-At the top rate the machine always has committed work, so little is applied early. But releasing first kept the worker idle between stretches. It now gets its stretch first, which has not been timed.
+That pair ran once, at the edge of what its host could hold. At the top rate the machine always has committed work, so little is applied early. But releasing first kept the worker idle between stretches. It now gets its stretch first, which has not been timed.
 
 A trade takes 8 steps with three replicas and with five, and so does an answer, in nine of ten (`StepsTest`). The [look-ahead during a commit](applying-orders.md#doing-half-of-it-during-the-commit) is deleted.
 Early applying starts with the seventh rules, since 0.6.0 ignores digests beyond its commit. So a cluster is slower during an upgrade, by about two fifths of order management's applies.
@@ -97,3 +97,4 @@ Still barriers: fences, operators' calls, changes of members, and guests' blocks
 - `TickTest` showed an older bug. A member that has rebooted asks for the tick as it connects, and ignores the answer, which is from beyond its term. If it was elected before the next round of questions, the orders on their way
   expired. It now asks in each new term.
 - `SlowLinksTest` showed another. Every frame from a leader put off the next probe, so a distant one fell silent a round trip after each spell of traffic, and handed over. A leader is now probed whether or not it is heard.
+- Three older planted bugs, which release without a majority, went unnoticed. A contradicting digest now comes with the acknowledgement, and stops the leader as it commits. Their scenarios hold the digests back.
