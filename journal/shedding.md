@@ -88,3 +88,6 @@ Results now wait behind fewer requests. At 1 million a second the two applies of
 In turn on one slower host, 0.6.0 and this both fell behind at that rate, with a trade's p50 / p99 at 267 / 1,595 and 91 / 1,713 ms, and 19 us an order each. **So no higher rate is shown, and an order costs what it did.**
 
 The applying thread spent up to a quarter of its time yielding between stretches of 2 ms, while its loop delivered one and planned the next. Starting the next stretch before the delivery is the next thing to try. It was not built.
+
+At 900,000 a second, a trade's p50 / p99 was 69 / 238 ms with a window that shrank after 0.1 s and the new limit, and 23 / 62 with neither (one run each, 9 and 1 s withheld). The first run's commits and applies were
+slower too, which neither change can cause, so this proves little. But equal turns put all of a passing queue on the busiest accounts, which are the p99. Shrinking only after half a second was tried, and failed three of the tests, among them the one in which a burst is not shed. So it stays at 0.1 s, and **its cost near capacity is an open question.**
