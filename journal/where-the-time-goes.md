@@ -54,3 +54,24 @@ stages in a row. That is inferred from these sums, and no single slow trade was 
 
 The typical trade mostly waits for other steps, so the order of the steps must change: 3 ms of applies can overlap the commits, and over 1 ms of the way in is a timer. The tail needs
 less work on the machine, of which gateways' system calls are a third. [The roofline](wait-roofline.md) has the least for each thread.
+
+## With applying while syncing
+
+These are `bench --fault none --warm-up 8 --seconds 10`, on a 32-core virtual machine that ran nothing else. [All the runs](timing-0.7.0.md) include worse ones. The first two columns are the last
+pair of one sitting, on a trial build with a switch, and the second is the best run that we saw. The third is from a later machine, and is a build with most of the release's other changes and a third loop in each gateway.
+
+| The middle tenth / the slowest 1% | Switched off | Switched on | A later build | Least at the median |
+| --- | --- | --- | --- | --- |
+| Seconds withheld | 2 | 0 | 3 | |
+| The generator is late | 0.14 / 0.4 | 0.13 / 0.4 | 0.20 / 2.4 | 0.05 |
+| Through a gateway into an entry | 1.42 / 2.7 | 1.12 / 3.4 | 1.34 / 3.0 | 0.3 |
+| Four commits | 3.61 / 6.6 | 3.13 / 6.2 | 3.97 / 7.9 | 3.2, with the hops |
+| Four applies | 2.38 / 6.4 | 0.42 / 1.4 | 0.66 / 1.7 | 0.3 |
+| Five hops | 0.91 / 2.5 | 0.69 / 1.7 | 0.78 / 1.8 | |
+| **A trade's p50 / p99** | **8.5 / 16.7** | **5.5 / 11.1** | **7.0 / 14.4** | **3.2 / 4.3** |
+| The cluster's cores | 15.8 | 15.4 | 16.9 | |
+
+The applies are nearly gone from the wait. The commits and the way in now hold three quarters of it. Followers' log threads still wait for a core for 55 to 80% as long as they run,
+and gateways' loops use over 6 cores, four fifths of that in the kernel.
+
+The negative cell in the first table came from the generator, which knows only when it had written everything. `bench` now ends that stage no later than the request's arrival.
