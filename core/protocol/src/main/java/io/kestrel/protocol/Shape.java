@@ -154,6 +154,7 @@ abstract sealed class Shape {
     }
 
     /** A record is made with all its fields at once, so its parts wait here for the later sections. Those not yet read are null. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Unfinished(Composite shape, @Nullable Object[] parts) {
         void readOn(Reader in, int section) {
             for (int part = 0; part < parts.length; part++) {
