@@ -43,6 +43,8 @@ public record OrderSearch(RequestRecord record, RequestName name, List<OmsReply.
     public record OpenAt(Point next) implements Finding {}
 
     /**
+     * Reads the record from a point on.
+     *
      * @param after {@link Point#START}, or that of an earlier {@link OpenAt}
      * @throws NotRecordedException if the answer may lie in a gap
      */
