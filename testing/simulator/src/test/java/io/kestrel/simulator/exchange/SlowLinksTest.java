@@ -5,6 +5,7 @@ import static io.kestrel.simulator.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.Tuning;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
@@ -84,10 +85,18 @@ public class SlowLinksTest {
         oms.others(exchange.awaitLeader(oms))
                 .forEach(follower -> links.delay(follower.name(), "gateway", () -> 200 * MILLIS));
         TradeWaits.keepTrading(exchange, SETTLING_NS);
+        // The leader's reports would hide a move, but logons would wait for it.
+        List<String> subscribedAt = new ArrayList<>();
+        exchange.wiretap().listen((link, message) -> {
+            if (message instanceof NodeMessage.SubscribeAccounts) {
+                subscribedAt.add(link.remote().name());
+            }
+        });
 
         assertThat(TradeWaits.measure(exchange, 3 * SECONDS).toTraders.ms())
                 .isPositive()
                 .isLessThan(WORK_MS);
+        assertThat(subscribedAt).isEmpty();
     }
 
     /** The round trip is longer than a leader may be silent. Whether followers seemed nearer depended on their probes' phase. */
