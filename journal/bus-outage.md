@@ -76,6 +76,20 @@ One run on a crowded 32-core machine, at 100,000 requests/s over 1,000 connectio
 
 The bus had a leader 6.5 s after its processes were started, every result after 7.8 s, and the ledgers every trade after 8.2 s. A waiting result took 20 bytes, and a trade 34.
 
+At 300,000 requests/s, one run on a machine of its own, whose host withheld 59 core-seconds in 207 s. The bus was killed for 30 s and then for 100 s. The rate held throughout, and `verify` passed.
+
+| | Answers | Fills |
+| --- | --- | --- |
+| Before the 100 s | 19 / 33 / 46 | 9 / 20 / 30 |
+| Its first sixth, with the switch | 15 / 28 / 64 | 7 / 224 / 360 |
+| Matching's leader killed | 14 / 30 / 68 | 7 / 18 / 64 |
+| Its last sixth | 12 / 22 / 37 | 6 / 13 / 22 |
+| The worst interval of the refill, after 30 s | 19 / 46 / 62 | 9 / 28 / 43 |
+| The same after 100 s | 20 / 54 / 77 | 10 / 34 / 57 |
+
+The bus was level 4.0 s after it was started, and 5.1 s after the longer outage, when 15.7 million results waited in 305 MB. The ledgers then needed about 12 s.
+No outage of over 100 s was run, so none passed the 107 s at which 0.6.0 closed. The evidence beyond that is that open orders stay level.
+
 ## What the existing tests found
 
 - **`status` called results published that only order management had.** With no word from the sender, it took the furthest receiver. `TraceTest` showed it, and `verify` waits on the same figure.
