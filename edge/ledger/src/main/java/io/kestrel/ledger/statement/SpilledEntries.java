@@ -1,6 +1,5 @@
 package io.kestrel.ledger.statement;
 
-import io.kestrel.ledger.statement.SortedEntries.Key;
 import io.kestrel.ledger.statement.SortedEntries.Run;
 import io.kestrel.protocol.Writer;
 import java.sql.Connection;
@@ -43,7 +42,9 @@ final class SpilledEntries implements AutoCloseable {
                     connection.createStatement().executeQuery("SELECT * FROM runs ORDER BY holding, generation, rowid");
         }
         return sorted.next()
-                ? new Run(new Key(sorted.getLong(1), sorted.getInt(2)), new UnsafeBuffer(sorted.getBytes(3)))
+                ? new Run(
+                        new SortedEntries.Key(sorted.getLong(1), sorted.getInt(2)),
+                        new UnsafeBuffer(sorted.getBytes(3)))
                 : null;
     }
 
