@@ -185,12 +185,49 @@ public sealed interface TraderMessage {
             int firstAccount,
             int lastAccount,
             boolean resume,
-            BrokerCursor cursor)
+            BrokerCursor cursor,
+            @Since(7) boolean neverShed)
             implements TraderMessage {
+        public BrokerLogon(
+                int version,
+                long token,
+                boolean takeOver,
+                int heartbeatMs,
+                long clockMs,
+                boolean hearsMarkets,
+                int firstAccount,
+                int lastAccount,
+                boolean resume,
+                BrokerCursor cursor) {
+            this(
+                    version,
+                    token,
+                    takeOver,
+                    heartbeatMs,
+                    clockMs,
+                    hearsMarkets,
+                    firstAccount,
+                    lastAccount,
+                    resume,
+                    cursor,
+                    false);
+        }
 
         /** What it shares with a trader's. */
         public Logon common() {
-            return new Logon(version, token, takeOver, resume, 0, 0, false, heartbeatMs, clockMs, hearsMarkets);
+            return new Logon(
+                    version,
+                    token,
+                    takeOver,
+                    resume,
+                    0,
+                    0,
+                    false,
+                    heartbeatMs,
+                    clockMs,
+                    hearsMarkets,
+                    false,
+                    neverShed);
         }
     }
 

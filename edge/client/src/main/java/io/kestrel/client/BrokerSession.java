@@ -128,7 +128,8 @@ public final class BrokerSession extends Conversation {
                 accounts.first(),
                 accounts.last(),
                 started || resumes,
-                cursor());
+                cursor(),
+                options.neverShed());
     }
 
     @Override

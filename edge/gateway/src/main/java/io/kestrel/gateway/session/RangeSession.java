@@ -232,6 +232,9 @@ public final class RangeSession extends BaseSession {
             }
             Leg leg = new Leg(
                     this, brokerPort, group, group.submitter.lane(0, this::pauseForLane, share, () -> requests));
+            if (logon.neverShed()) {
+                leg.lane.neverShed();
+            }
             legs.add(leg);
             if (isOwn) {
                 ownLegs.add(leg);

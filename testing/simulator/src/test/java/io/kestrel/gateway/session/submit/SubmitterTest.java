@@ -16,7 +16,9 @@ import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Reader;
+import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TraderMessage;
@@ -198,6 +200,20 @@ class SubmitterTest {
 
         assertThat(heaviest.shed).isZero();
         assertThat(traders.get(1).shed).isPositive();
+    }
+
+    @Test
+    void aTraderIsNotSlowedDownForBeingShed() {
+        Report refusal = new Report();
+        refusal.kind = Report.Kind.REFUSED;
+        refusal.outcome = Outcome.OVERLOADED;
+        offerAfterSomeCalm(3);
+        Submitter.Lane heaviest = traders.get(0).lane;
+        assertThat(heaviest.isWaste(refusal)).isTrue();
+
+        trade(2);
+
+        assertThat(heaviest.isWaste(refusal)).isFalse();
     }
 
     @Test
