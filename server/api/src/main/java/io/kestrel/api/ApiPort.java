@@ -42,7 +42,7 @@ final class ApiPort implements AutoCloseable {
     static final int MOST_CONNECTIONS_AN_ADDRESS = 256;
     static final int MOST_BODY_BYTES = 4 << 10;
 
-    private static final int MOST_CONNECTIONS = 4096;
+    static final int MOST_CONNECTIONS = 4096;
 
     /** An order takes one of them about 40 microseconds. */
     private static final int THREADS = Math.min(4, (Runtime.getRuntime().availableProcessors() + 1) / 2);

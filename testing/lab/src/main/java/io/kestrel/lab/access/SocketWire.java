@@ -1,5 +1,6 @@
 package io.kestrel.lab.access;
 
+import org.agrona.CloseHelper;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -31,7 +32,7 @@ abstract class SocketWire implements AccessWire {
     /** Reads one message, and returns the order that it accepts, or zero. */
     abstract int readAcceptance() throws IOException;
 
-    /** Reads until the socket fails. The orders that are then unanswered fail the run. */
+    /** Reads until the socket fails, and then closes it, so that its next order fails the run. */
     final AccessWire listen(IntConsumer accepted) {
         Thread reader = new Thread(() -> {
             try {
@@ -44,6 +45,7 @@ abstract class SocketWire implements AccessWire {
             } catch (IOException e) {
                 if (!socket.isClosed()) {
                     System.err.println("a connection failed: " + e);
+                    CloseHelper.quietClose(socket);
                 }
             }
         });
