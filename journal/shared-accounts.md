@@ -44,6 +44,8 @@ Only the chosen ones were built.
 ## Found while testing
 
 - `FuzzTest` sent a negative instrument, as only a broken gateway or API could. Its item did not decode, so the desk decided the previous request again. A negative serial overwrote the account's fee schedule. Neither now enters the log.
+- An account's share of `note_bytes` counted 120 of the 336 bytes that each of its open orders takes. So one account could fill the table, and have every FIX order refused. A model found it by working the shares out, and a test then showed it.
+- Only 268 calls could wait for what a cold API had yet to learn, so a burst of first orders got 503s.
 - The API first kept its sockets on one thread. An order took that thread 42 microseconds at 10,000 a second on a crowded machine, with a flat profile: 21% in the kernel's send, 12% in the order's own code. So it now has up to four, and one submitter under a lock.
 
 ## What is left

@@ -132,6 +132,23 @@ class SharedAccountsTest {
     }
 
     @Test
+    void oneAccountsOrdersAndRefusalsLeaveRoomForAnothersIds() {
+        oms.apply(new OmsChange.SetCapacity(Capacity.NOTE_BYTES, 2_000_000, true));
+        for (int round = 0; round < 8; round++) {
+            pass(16_000);
+            for (int order = 0; order < 3_000; order++) {
+                phone.send(phone.buy(1, 1));
+            }
+        }
+        TradingDesk other = exchange.fundedDesk(2, 100, 0);
+        Request named = other.order(1, true, 1, 1);
+        named.clientOrderId = "mine";
+        other.send(named);
+
+        assertThat(other.openOrders()).hasSize(1);
+    }
+
+    @Test
     void onlyAnOperatorLowersAFloorThatAWrongDateHasRaised() {
         pass(3_600_000);
         phone.send(phone.cancelAll());

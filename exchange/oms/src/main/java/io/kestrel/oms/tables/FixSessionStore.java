@@ -169,8 +169,9 @@ public final class FixSessionStore {
     public boolean hasRoomForId(int slot, int openOrders) {
         if (venue.hasRules6()) {
             long all = bytes() + ClientOrderIds.BYTES_EACH;
+            long held = ids.bytesOf(slot) + requestIds.bytesOf(slot) + ClientOrderIds.BYTES_EACH;
             return all + LEAST_FREE_BYTES <= capacities.of(Capacity.NOTE_BYTES)
-                    && capacities.admits(Capacity.NOTE_BYTES, ids.bytesOf(slot) + ClientOrderIds.BYTES_EACH, all);
+                    && capacities.admits(Capacity.NOTE_BYTES, held, all);
         }
         return (openOrders + 1L) * ClientOrderIds.BYTES_EACH + LEAST_FREE_BYTES
                 <= capacities.of(Capacity.NOTE_BYTES) - bytes();

@@ -106,6 +106,7 @@ public final class RequestIds {
         rows.set(row, CONTENT, content);
         rows.set(row, NUMBER, number);
         rows.set(row, ANSWER, answer);
+        accounts.countBytes(slot, BYTES_EACH);
         makeRecent(row, id.timeMs());
         return row;
     }
@@ -177,7 +178,12 @@ public final class RequestIds {
         return (long) rows.size() * BYTES_EACH + orders.bytes();
     }
 
+    long bytesOf(int slot) {
+        return accounts.bytes(slot);
+    }
+
     void setOrder(int row, int order) {
+        accounts.countBytes(slot(row), SharedOrders.BYTES_EACH);
         rows.set(row, ORDER, order);
     }
 
@@ -214,6 +220,7 @@ public final class RequestIds {
     private void forgetUnlessOpen(int row) {
         if (!orders.isOpen(order(row))) {
             accounts.raiseFloor(slot(row), new RequestId(high(row), 0).timeMs());
+            accounts.countBytes(slot(row), -BYTES_EACH - (order(row) == Pool.NONE ? 0 : SharedOrders.BYTES_EACH));
             orders.forget(order(row));
             rows.remove(row);
         }

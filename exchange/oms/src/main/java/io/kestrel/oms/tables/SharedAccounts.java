@@ -12,7 +12,8 @@ public final class SharedAccounts {
     private static final int SHARED = 0;
     private static final int FLOOR_MS = 1;
     private static final int RECENT_IDS = 2;
-    private static final int WORDS = 3;
+    private static final int BYTES = 3;
+    private static final int WORDS = 4;
 
     private final LongArray bySlot;
 
@@ -70,6 +71,15 @@ public final class SharedAccounts {
 
     void countRecentIds(int slot, int change) {
         bySlot.add(slot * WORDS + RECENT_IDS, change);
+    }
+
+    /** What its IDs and their orders take of the notes' room. */
+    long bytes(int slot) {
+        return get(slot, BYTES);
+    }
+
+    void countBytes(int slot, int change) {
+        bySlot.add(slot * WORDS + BYTES, change);
     }
 
     private long get(int slot, int word) {
