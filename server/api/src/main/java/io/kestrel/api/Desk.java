@@ -254,7 +254,8 @@ final class Desk implements AutoCloseable {
 
     /** Orders that come together all wait for the same news, and then take no time, so there is room for every connection's. */
     private static ThreadPoolExecutor newWorkers(ApiRoute.Access access) {
-        var waiting = new ArrayBlockingQueue<Runnable>(access == ApiRoute.Access.TRADE ? ApiPort.MOST_CONNECTIONS : MOST_WAITING);
+        var waiting = new ArrayBlockingQueue<Runnable>(
+                access == ApiRoute.Access.TRADE ? ApiPort.MOST_CONNECTIONS : MOST_WAITING);
         var threads = new DefaultThreadFactory("api", true);
         return new ThreadPoolExecutor(WORKERS, WORKERS, 0, TimeUnit.SECONDS, waiting, threads);
     }

@@ -37,7 +37,7 @@ final class GenuineKeys {
     /** Takes what {@link #check} gave, once that is done. */
     synchronized void keep(String text, CompletableFuture<Key> checked) {
         Proved known = proved.get(text);
-        if ((known == null || !known.key.equals(checked))
+        if ((known == null || known.key != checked)
                 && !checked.isCompletedExceptionally()
                 && checked.join().identity().scope() == Scope.TRADE) {
             proved.remove(text);

@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static io.kestrel.cli.HttpTrader.assertHas;
 import static io.kestrel.cli.HttpTrader.idAt;
 import static io.kestrel.cli.HttpTrader.newId;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -232,7 +233,7 @@ class SharedTradingTest {
             awaitForgetting(test, new RequestName(1, RequestId.parse(revived).orElseThrow()));
             assertThat((Object) traders.get(0).order(revived, "cancelled")).isEqualTo(cancelled);
             for (String id : orders.keySet().stream().limit(40).toList()) {
-                assertThat((Object) placed.get(id).call("order?client_order_id=" + id, ""))
+                assertThat((Object) requireNonNull(placed.get(id)).call("order?client_order_id=" + id, ""))
                         .isEqualTo(orders.get(id));
             }
             test.ok("verify");
@@ -303,7 +304,7 @@ class SharedTradingTest {
         for (var each : placed.entrySet()) {
             JsonNode order =
                     each.getValue().expect("order?client_order_id=" + each.getKey(), "", "{'http':200,'open':'0'}");
-            List<JsonNode> own = fills.get(each.getValue()).stream()
+            List<JsonNode> own = requireNonNull(fills.get(each.getValue())).stream()
                     .filter(fill -> fill.get("order").equals(order.get("order")))
                     .toList();
             assertThat(sum(own, "quantity"))

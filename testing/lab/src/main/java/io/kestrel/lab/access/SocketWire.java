@@ -1,6 +1,5 @@
 package io.kestrel.lab.access;
 
-import org.agrona.CloseHelper;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.function.IntConsumer;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /** A text protocol on a bare socket, so that the time is the gateway's and not a client library's. */
