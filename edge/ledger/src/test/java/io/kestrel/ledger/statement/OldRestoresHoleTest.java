@@ -1,5 +1,6 @@
 package io.kestrel.ledger.statement;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,7 +59,10 @@ class OldRestoresHoleTest {
     void restoreAsRelease060() {
         ModelVenue.State backup = venue.save();
         venue.transfer();
-        hole = new Gap(backup.ends.get(CHANGES), venue.save().ends.get(CHANGES), Gap.Cause.UNPROVED);
+        hole = new Gap(
+                requireNonNull(backup.ends.get(CHANGES)),
+                requireNonNull(venue.save().ends.get(CHANGES)),
+                Gap.Cause.UNPROVED);
         laterBackup = new ModelLedger(venue, folder);
         laterBackup.postAll();
         venue.nowMs += 1_000;
