@@ -94,3 +94,10 @@ No outage of over 100 s was run, so none passed the 107 s at which 0.6.0 closed.
 
 - **`status` called results published that only order management had.** With no word from the sender, it took the furthest receiver. `TraceTest` showed it, and `verify` waits on the same figure.
 - **A new group's cursor stayed at a gap on Kafka.** The cursor now waits for the reading of the bus, and that reading did not know that the log had passed over the gap. It now starts again from there.
+
+## A dead connection to the next leader
+
+Seed 2529 kept results waiting for over a second. Order management's link for results had a connection to one member of matching that was open, but carried nothing. That member was then elected. The orders went to it at once, over their own
+connection, but this link would have noticed only after 3 s of silence. We first suspected a queued excerpt of the old leader.
+
+The receipts' fence shows matching's newest term, so the link now dials anew when it has been behind that for three looks. A shorter limit on silence would have covered every link, but would also drop sound ones between distant sites.
