@@ -42,6 +42,18 @@ A whole one follows when they add up to half its size, or to 100 files. It waits
 
 We first gave machines a `changes()` method beside `image()`. That ran through five classes. An image that can be narrowed just after it has begun needs none of them.
 
+## What watching costs
+
+Every write now asks whether its line has changed before. `OmsBenchmark` on the `steady` tape, with an image every 250,000 requests, four times as often as in a cluster. One process took turns with and without watching, twelve times each. These are medians of processor time on a busy host.
+
+| The test | ns a request, watched; not | Median ratio |
+| --- | --- | --- |
+| A `BitSet` in `Shadow` | 1,132; 890 | 1.25 |
+| **One unchecked load, from a field of the array** (`LineSet.covers`) | 1,011; 920 | 1.07 |
+
+We had guessed 3 to 5% for the first, and landed it before measuring. It was four dependent loads and two bounds checks for each line. Arrays of up to 4 KiB are not watched at all.
+Those 250,000 requests changed 19 MB of a state of 95.
+
 ## Compression
 
 Real snapshots of a million accounts and two million orders, in chunks of 256 KiB, by one thread's processor time:
