@@ -575,3 +575,21 @@ Their authors had not seen these fail. Each bug was one edit, compiled apart and
 | `CutoffPlanner` | Groups need not be at rest; several count as one; a change counts without its trade; another history counts; a later opening is ignored; rows behind the stated end are ignored; a group that is behind the backup is believed | **5 of 7**, by `CutoffPlannerTest`. The last two passed. The very last also passed `RecoveredDaysTest`: the comparison that follows mostly implies that check |
 | `CountedRecord` | Unknown ranges count; rows inside an old restore's gap are ignored; a block runs on past the cutoff; rows that end before the cutoff lack nothing | **2 of 4**, by `LostRowsTest` and `RecoveredDaysTest`. The new `CountedRecordTest` catches the last two |
 | `DeadlineClock` | A new leader goes on from the logged tick; the first tick after an upgrade ignores how far matching's date is ahead | **1 of 2**, by `TickTest`. The second also passed `DeadlinePropertyTest`, and has no test of its own |
+
+## Changed with bus outages and snapshots of changes
+
+Checked by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `IsolationTest`, the two cases of `bus-2` | **Looser, because the product does less.** The old ones demanded every trade of `trades-1`, and the new ones only those before the first that waits. They are stricter about settlement. [The trial](trial-tdepth.md) has the ways to avoid it |
+| `FixTest.aReplaceKeepsItsClOrdId...` | Slightly looser. The gateway's half is now a unit test with reports made by hand, so order management's forgetting is no longer tested with it |
+| `SitesTest.aPromotionKeepsACutOfEveryGroup...` | Slightly looser. The same assertions moved to one staged fill, with no load. They now demand exact counts |
+| `LostRowsTest`'s expected failure for slow-1 | Rightly gone: its restore read no row, which is now outside the fault model. `SetTimeTest` demands the same statement if the ledger survives, and only a refusal if it does not. A promotion has no test |
+| `RefillTest`, `FixMeaningTest`, `ApiOutageTest`, `KafkaClusterTest`, `UnconfirmedSnapshotTest`, `EACH_TUTOR_RESTARTS_THE_FETCH` | As strict. Only the staging changed |
+| `TraceTest`, `ReclaimerTest`, the audit's amends | Stricter: one more line; a rename must not wait; funds must come back without the bus |
+
+| Planted bug | Failed |
+| --- | --- |
+| A result is read from an earlier term, or from a leader that shows no origin | `ResultsOriginTest`'s case for each, and no other |
+| A restore does not name a lone expiry; it saves no lone trade; a forced admission ignores received results | One case of `UnpublishedResultsTest` each. In the last, the receipts still refused the survivor, so no test has a result as the only witness |
