@@ -46,17 +46,12 @@ final class GatewayProcess {
         start.serve(revoked);
     }
 
-    /**
-     * Sending is most of a loop's work and grows with its traders, who include a share of a lost gateway's. Each further loop is more
-     * batches for the leader. See journal/gateway-pace.md.
-     */
+    /** Sending is most of a loop's work and grows with its traders. Each further loop is more batches for the leader. */
     private static long loopCount(ClusterConfig config, NodeConfig node) {
-        int gateways = config.members(NodeConfig.GATEWAY).size();
-        long accounts = config.accounts() / gateways;
-        long afterALoss = config.accounts() / Math.max(1, gateways - 1);
+        long accounts = config.accounts() / config.members(NodeConfig.GATEWAY).size();
         // A few busy traders can fill a loop, so a host of its own always gets two.
         boolean shared = config.nodesBeside(node) > 1;
-        long wanted = accounts <= FEW_ACCOUNTS && shared ? 1 : Math.max(2, (afterALoss - 1) / ACCOUNTS_PER_LOOP + 1);
+        long wanted = accounts <= FEW_ACCOUNTS && shared ? 1 : Math.max(2, (accounts - 1) / ACCOUNTS_PER_LOOP + 1);
         return Math.min(wanted, affordableLoops(config, node));
     }
 
