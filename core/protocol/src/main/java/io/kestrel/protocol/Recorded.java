@@ -14,6 +14,7 @@ public sealed interface Recorded {
      *
      * <p>A lower first byte is a request's {@link Outcome}. The key follows: twice its serial, or for a broker's one more and its first and last account. Then come the matching group and the {@link #PLACES place} that the
      * request was sent to or else two zeros, and then the {@link Request} as it came. A shared account's is followed by the two halves of its ID.
+     * One with the mark of {@link Addendum#markNamedLots} is followed by those, which may be zeros, and then by a 1.
      */
     int TIME = 128;
 

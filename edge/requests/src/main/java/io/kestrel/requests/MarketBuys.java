@@ -58,10 +58,9 @@ public final class MarketBuys {
             }
             long[] request = requests.computeIfAbsent(stretch, this::requestsIn).get(number);
             if (request != null) {
-                long cash = RequestTable.PRICE.of(request);
                 return Optional.of(new Terms(
-                        cash,
-                        cash == RequestTable.QUANTITY.of(request),
+                        RequestTable.PRICE.of(request),
+                        RequestTable.isByCashAlone(request),
                         found.lots == filled ? OptionalLong.of(found.cost) : OptionalLong.empty()));
             }
         }

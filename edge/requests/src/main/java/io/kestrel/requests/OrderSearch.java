@@ -116,7 +116,7 @@ public record OrderSearch(RequestRecord record, RequestName name, List<OmsReply.
                 Results.IMPROVEMENT.of(last),
                 Results.kindOf(last) == OrderEvent.Kind.FILL ? 0 : Results.QUANTITY.of(last),
                 REASONS[(int) Math.max(0, Results.REASON.of(last) - 1)],
-                RequestTable.TYPE.isIn(request) && RequestTable.PRICE.of(request) == RequestTable.QUANTITY.of(request),
+                RequestTable.isByCashAlone(request),
                 Results.TIME.of(last));
         return new Closed(
                 Results.REQUEST.of(last), order, new OrderFees(Results.FEE.of(last), Results.REBATE.of(last)));

@@ -47,6 +47,7 @@ public final class RequestTable {
 
     public static final Column ID_HIGH = TABLE.number("client_order_id_high", RISING);
     public static final Column ID_LOW = TABLE.number("client_order_id_low", REPEATING);
+    public static final Column NAMED_LOTS = TABLE.number("named_lots", REPEATING);
     public static final List<Column> COLUMNS = TABLE.list();
 
     /** In either table's side. */
@@ -67,6 +68,11 @@ public final class RequestTable {
         return outcome != code(Outcome.TOO_OLD)
                 && outcome != code(Outcome.SKIPS_AHEAD)
                 && outcome != code(Outcome.OTHER_CONTENT);
+    }
+
+    /** Whether it is a market buy that named no quantity. */
+    static boolean isByCashAlone(long[] row) {
+        return TYPE.isIn(row) && PRICE.of(row) == QUANTITY.of(row) && !NAMED_LOTS.isIn(row);
     }
 
     /** Empty if it was accepted, or is pending. */

@@ -10,6 +10,8 @@ import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Recorded.Point;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.shared.ClosedOrder;
 import io.kestrel.protocol.shared.RequestId;
 import io.kestrel.protocol.shared.RequestName;
 import io.kestrel.protocol.shared.SharedRequest;
@@ -102,6 +104,36 @@ final class OrderSearchTest {
                 .isInstanceOf(NotRecordedException.class);
     }
 
+    @Test
+    void aMarketBuyWhoseQuantityEqualsItsCashIsNotFilledByLess() {
+        Request sell = restingBuy();
+        sell.account = ACCOUNT + 2;
+        sell.buy = false;
+        sell.price = 100;
+        sell.quantity = 10;
+        venue.send(sell);
+        Request buy = restingBuy();
+        buy.options = Request.MARKET;
+        buy.tif = TimeInForce.IOC;
+        buy.price = 250;
+        buy.quantity = 250;
+        RequestName named = send(buy, RequestId.NONE, true);
+        RequestName byCash = send(buy, RequestId.NONE, false);
+        venue.drain();
+        RequestRecord record = new TestCopy(venue, folder, 1).catchUp().record();
+
+        assertThat(List.of(named, byCash))
+                .map(name -> ((OrderSearch.Closed) new OrderSearch(record, name, List.of()).find(Point.START)).order())
+                .allMatch(order -> order.filled() == 2)
+                .map(ClosedOrder::isFilled)
+                .containsExactly(false, true);
+        assertThat(new AccountRecord(record, ACCOUNT)
+                        .closedOrders(AccountRecord.Cursor.from(venue.timeMs - 1_000), 10)
+                        .orders())
+                .map(order -> order.marketBuy().orElseThrow().byCashAlone())
+                .containsExactly(false, true);
+    }
+
     private void cancelAll() {
         Request all = new Request();
         all.action = Action.CANCEL_ALL;
@@ -119,13 +151,17 @@ final class OrderSearchTest {
     }
 
     private RequestName send(Request terms, RequestId target) {
+        return send(terms, target, false);
+    }
+
+    private RequestName send(Request terms, RequestId target, boolean namesLots) {
         var request = new SharedRequest(
                 new TradeKey(ACCOUNT, 3, 0),
                 RequestId.at(venue.timeMs, random),
                 0,
                 SharedRequest.DEFAULT_VALID_MS,
                 terms.hasTarget() ? target : RequestId.NONE,
-                SharedRequest.Terms.of(terms, false));
+                SharedRequest.Terms.of(terms, namesLots));
         venue.ask(1, new OmsCall.SubmitShared(List.of(request)));
         return request.name();
     }

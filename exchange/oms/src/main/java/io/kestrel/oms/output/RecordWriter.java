@@ -9,6 +9,7 @@ import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OrderEvent;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Writer;
@@ -101,10 +102,20 @@ public final class RecordWriter {
         out.u8(group)
                 .varint(place & (Recorded.PLACES - 1))
                 .bytes(batch, request.prefixStart, request.end - request.prefixStart);
-        if (name.high() != 0) {
+        if (request.hasAddendum() && namesLots(request, batch)) {
+            out.varint(name.high()).varint(name.low()).u8(1);
+        } else if (name.high() != 0) {
             out.varint(name.high()).varint(name.low());
         }
         outbox.end();
+    }
+
+    /** Whether its terms alone would pass it off as a buy by cash alone. */
+    private boolean namesLots(Incoming request, byte[] batch) {
+        return request.isMarket()
+                && request.quantity == request.price
+                && !request.isByCashAlone(batch)
+                && venue.has(Feature.RECORDING_NAMED_LOTS);
     }
 
     public void receipt(int group, long firstPlace, int count, long firstSequence, long timeMs) {
