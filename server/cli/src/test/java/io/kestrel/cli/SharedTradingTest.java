@@ -95,7 +95,7 @@ class SharedTradingTest {
                 otherTab.send("{'type':'cancel','client_order_id':'" + newId() + "','target':'" + id + "'}");
                 assertHas(buyer.order(id, "cancelled"), "{'filled':'1500','reason':'requested'}");
 
-                assertThat(test.ok("requests --account 1").get(1)).endsWith("," + id);
+                assertThat(test.ok("requests --account 1").get(1)).endsWith("," + id + ",");
                 assertThat(buyer.call("closed-orders", "")
                                 .at("/orders/0/client_order_id")
                                 .asText())
