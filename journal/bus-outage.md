@@ -100,4 +100,5 @@ No outage of over 100 s was run, so none passed the 107 s at which 0.6.0 closed.
 Seed 2529 kept results waiting for over a second. Order management's link for results had a connection to one member of matching that was open, but carried nothing. That member was then elected. The orders went to it at once, over their own
 connection, but this link would have noticed only after 3 s of silence. We first suspected a queued excerpt of the old leader.
 
-The receipts' fence shows matching's newest term, so the link now dials anew when it has been behind that for three looks. A shorter limit on silence would have covered every link, but would also drop sound ones between distant sites.
+The first fix dialled anew, once, when the receipts' fence showed a later term than the link had heard of. Seed 3747 spent that one try in a partition, and it did nothing for a dead connection to a leader that stays.
+So this link now gives a connection 0.4 s while it has no leader in sight. Other links keep their 3 s, since theirs carry calls that a redial would lose, and may run between distant sites.

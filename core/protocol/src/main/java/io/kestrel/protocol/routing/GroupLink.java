@@ -48,6 +48,11 @@ public final class GroupLink {
             return false;
         }
 
+        /** Whether connections are dialled anew after {@link GroupLink#LOST_PROBES} unanswered probes, while no leader is in sight. */
+        default boolean redialsSoon() {
+            return false;
+        }
+
         /** Whatever was sent earlier may be lost, and will not be answered. See {@link GroupLink#hasLeader}. */
         void onLeaderChange();
 
@@ -273,9 +278,11 @@ public final class GroupLink {
             Link link = dialer.link();
             // The others are asked one probe early. If they are as slow to answer as the leader, the group is just far
             // away.
-            boolean missed = missedProbes >= LOST_PROBES - 1 && (listener.needsLeader() || listener.takesStandIn());
+            boolean missed = missedProbes >= LOST_PROBES - 1
+                    && (listener.needsLeader() || listener.takesStandIn() || listener.redialsSoon());
             if (link != null && (nowNs - probedNs > PROBE_NS || (quick && (missed || link.equals(leader))))) {
-                if (probedNs - heardNs > SILENT_NS) {
+                long silentNs = missed && listener.redialsSoon() ? LOST_PROBES * QUICK_PROBE_NS : SILENT_NS;
+                if (probedNs - heardNs > silentNs) {
                     dialer.redial();
                 }
                 // On a silent link the word would arrive once the cut has healed, and seem to be about a later leader.

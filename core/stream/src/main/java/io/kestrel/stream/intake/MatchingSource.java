@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class MatchingSource implements GroupLink.Listener {
     private static final int CREDIT_STEP_BYTES = NodeMessage.Subscribe.WINDOW_BYTES / 8;
 
-    /** A new leader announces itself at once, so a link that lacks it for this many looks has a dead connection. */
-    private static final int LOOKS_BEFORE_REDIAL = 3;
-
     interface Sink {
         /** The excerpt is valid only during the call. */
         void onExcerpt(Excerpt excerpt, ResultQueue.Sender sender);
@@ -39,7 +36,6 @@ public final class MatchingSource implements GroupLink.Listener {
     private long subscriptions;
     private long endId;
     private long deliveredId;
-    private long looksBehind;
 
     public MatchingSource(
             Function<GroupLink.Listener, GroupLink> dial,
@@ -64,13 +60,7 @@ public final class MatchingSource implements GroupLink.Listener {
         onLeaderChange();
     }
 
-    /** Call it at each look. It dials anew, once, if the receipts' fence shows a later leader than the link has heard of. */
     void askForEnd() {
-        long fencedTerm = adapter.inlet(receipts).state().fence().term();
-        looksBehind = link != null && link.term() < fencedTerm ? looksBehind + 1 : 0;
-        if (looksBehind == LOOKS_BEFORE_REDIAL) {
-            lead(true);
-        }
         send(new NodeMessage.GetEnd(stream));
     }
 
@@ -111,6 +101,11 @@ public final class MatchingSource implements GroupLink.Listener {
     @Override
     public boolean needsLeader() {
         return false;
+    }
+
+    @Override
+    public boolean redialsSoon() {
+        return true;
     }
 
     @Override
