@@ -27,7 +27,7 @@ public final class GroupLink {
     private static final long PROBE_NS = 500_000_000;
     private static final long SILENT_NS = 3_000_000_000L;
 
-    /** A leader is asked this often. Counting such periods of silence, not their sum, allows for a pause of this process. */
+    /** A silent leader is asked this often. Counting these questions, not time, allows for a pause of this process. */
     private static final long QUICK_PROBE_NS = 100_000_000;
 
     /** The leader is out of sight after this many, which outlasts both an election and a lost packet. */
@@ -280,10 +280,7 @@ public final class GroupLink {
             // away.
             boolean missed = missedProbes >= LOST_PROBES - 1
                     && (listener.needsLeader() || listener.takesStandIn() || listener.redialsSoon());
-            // A leader is asked even while it is heard, or a distant one would fall silent a round trip after each
-            // spell of traffic.
-            boolean isLeader = link != null && link.equals(leader);
-            if (link != null && (nowNs - probedNs >= (isLeader ? QUICK_PROBE_NS : PROBE_NS) || (quick && missed))) {
+            if (link != null && (nowNs - probedNs > PROBE_NS || (quick && (missed || link.equals(leader))))) {
                 long silentNs = missed && listener.redialsSoon() ? LOST_PROBES * QUICK_PROBE_NS : SILENT_NS;
                 if (probedNs - heardNs > silentNs) {
                     dialer.redial();
