@@ -101,4 +101,7 @@ Seed 2529 kept results waiting for over a second. Order management's link for re
 connection, but this link would have noticed only after 3 s of silence. We first suspected a queued excerpt of the old leader.
 
 The first fix dialled anew, once, when the receipts' fence showed a later term than the link had heard of. Seed 3747 spent that one try in a partition, and it did nothing for a dead connection to a leader that stays.
-So this link now gives a connection 0.4 s while it has no leader in sight. Other links keep their 3 s, since theirs carry calls that a redial would lose, and may run between distant sites.
+So this link now gives a connection 0.4 s while it has no leader in sight and the bus is known to be late. Other links keep their 3 s, since theirs carry calls that a redial would lose, and may run between distant sites.
+
+**Left (outage-1).** If the connection dies before the bus is late, nobody learns that it is, and fills can wait those 3 s. Seed 3747 showed that under the first fix; no seed of the suite reaches it now, and it has no test. Giving 0.4 s at all times
+passed both seeds, but shifted the timing of `SlowLinksTest` into a needless handover. Probing a leader even while it is heard cured that, and then a request in `SharesTest` was refused where it should still have been held back. That was not diagnosed, so both are reverted.

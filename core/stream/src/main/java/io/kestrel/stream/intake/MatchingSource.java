@@ -36,6 +36,7 @@ public final class MatchingSource implements GroupLink.Listener {
     private long subscriptions;
     private long endId;
     private long deliveredId;
+    private boolean wanted;
 
     public MatchingSource(
             Function<GroupLink.Listener, GroupLink> dial,
@@ -71,6 +72,7 @@ public final class MatchingSource implements GroupLink.Listener {
 
     /** Does nothing while it is reading, or while matching has no leader. */
     void readAfter(long id, Sink sink) {
+        wanted = true;
         if (feed == null && link != null && link.hasLeader()) {
             feed = new Feed(++subscriptions, sink);
             send(new NodeMessage.SubscribeFor(feed.number, stream, id, omsGroup));
@@ -78,6 +80,7 @@ public final class MatchingSource implements GroupLink.Listener {
     }
 
     void release() {
+        wanted = false;
         if (feed != null) {
             send(new NodeMessage.Unsubscribe(feed.number));
         }
@@ -105,7 +108,7 @@ public final class MatchingSource implements GroupLink.Listener {
 
     @Override
     public boolean redialsSoon() {
-        return true;
+        return wanted;
     }
 
     @Override
