@@ -176,8 +176,11 @@ abstract class PostingContract {
     }
 
     void execute(String sql) throws SQLException {
-        try (Connection connection = Database.at(url()).connect();
+        Database database = Database.at(url());
+        try (Connection connection = database.connect();
                 Statement statement = connection.createStatement()) {
+            // Under a serializable default, an update that has waited for another's commit would fail.
+            database.begin(connection);
             statement.execute(sql);
             connection.commit();
         }
