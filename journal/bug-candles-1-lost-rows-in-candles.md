@@ -11,11 +11,17 @@ and the times. Each round asks the ledgers for each range again, and the file is
 
 | Lost | From | To |
 | --- | --- | --- |
-| Trades | That matching group's last trade before the gap, or the beginning | Its first trade after the gap, or the first change that was written after the gap, whichever is earlier |
+| Trades | The beginning, since the date may have been set back among them | Its first trade after the gap, or the first change that was written after the gap, whichever is earlier |
 | Changes | The beginning, since a lost bust may be of any earlier trade | The first change after the gap |
 
-The change is there for a matching group that never trades again in that stream, whose tickers would otherwise fail for good. If the later bound is before the earlier one, the clocks have gone back, and all earlier times are refused.
-A clock that goes back by less than the gap lasts cannot be seen. A lost trade may then be dated outside the span, by at most that step.
+The change is there for a matching group that never trades again in that stream, whose tickers would otherwise fail for good. If the last trade before the gap is dated later than that, the refusal reaches to it.
+
+**The first fix began at the trade before the gap.** That was a guess from a clock. If the date is ahead, and `set-time` puts it back by less than the gap lasts, the trades on both sides still look in order, but
+lost trades are dated before the earlier one. A call for the time at which they really happened then lacked them. So the lower bound is gone, and older candles are refused until the rows return.
+We looked for a sign of the step in the changes, to keep that bound where the date was never set. `set-time` writes only a closing, as every statement does, and matching's step is in no stream.
+
+**What cannot be told.** Take two venues whose surviving rows are the same. In one, the date ran ahead within the gap and was set back within it, so some lost trades bore a time after the gap's end. In the other it did not.
+No reader can tell them apart, so it must refuse every later time in both for good, or answer in both. It answers: no trade that really happened at such a time is missing. The fault model says so.
 
 **Three more of the kind**, found while reading:
 

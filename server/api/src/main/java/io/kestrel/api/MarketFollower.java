@@ -80,19 +80,16 @@ final class MarketFollower {
     /** Throws if lost rows may be a matching group's trades of that span, or their busts. Ask once those have been read. */
     void requireWhole(int matchingGroup, Span asked) {
         for (LostRows lost : history.lost()) {
-            // A bust may be of any earlier trade.
             Span between = lost.areTrades() ? history.around(lost, matchingGroup) : new Span(0, Long.MAX_VALUE);
-            long lastMs = Math.min(between.lastMs(), lossDates.followedAtMs(lost));
-            // If the clocks went back meanwhile, the trade before bounds nothing from below.
-            Span doubted =
-                    lastMs < between.firstMs() ? new Span(0, between.firstMs()) : new Span(between.firstMs(), lastMs);
-            if (doubted.overlaps(asked)) {
+            long lastMs = Math.max(between.firstMs(), Math.min(between.lastMs(), lossDates.followedAtMs(lost)));
+            // Nothing bounds them from below: a bust may be of any earlier trade, and the date may have been set back.
+            if (new Span(0, lastMs).overlaps(asked)) {
                 throw new Refusal(
                         409,
                         "no ledger has " + lost + ", which may be " + (lost.areTrades() ? "trades" : "busts of trades")
-                                + " from " + Instant.ofEpochMilli(doubted.firstMs())
-                                + (lastMs == Long.MAX_VALUE ? " on" : " to " + Instant.ofEpochMilli(doubted.lastMs()))
-                                + ". Ask for other times, or restore the record from a backup that has those rows");
+                                + " of any time"
+                                + (lastMs == Long.MAX_VALUE ? "" : " up to " + Instant.ofEpochMilli(lastMs))
+                                + ". Ask for later times, or restore the record from a backup that has those rows");
             }
         }
     }

@@ -170,7 +170,8 @@ class MarketHistoryTest {
             assertThat(follower.trouble()).isEmpty();
             assertRefused(follower, 1, beforeMs, "IDs " + (afterId + 1) + " to 200 of trades-1");
             assertRefused(follower, 1, afterMs, "trades-1");
-            follower.requireWhole(1, new Span(-1, beforeMs - 1));
+            // The date may have been set back to here among the lost trades.
+            assertRefused(follower, 1, beforeMs / 2, "trades-1");
             follower.requireWhole(1, new Span(afterMs + 1, Long.MAX_VALUE));
 
             step(follower, record(TRADES), 2);
