@@ -26,7 +26,7 @@ public enum Feature {
     SHARED_ACCOUNTS(7, "sharing an account"),
     NAMING_THE_FINEST_LOT(7, "naming the finest lot in a refusal"),
     SHEDDING(7, "shedding requests in an overload"),
-    RECORDING_NAMED_LOTS(7, "recording that a market buy named a quantity equal to its cash"),
+    RECORDING_SIZED_BY(7, "recording whether a market buy named a quantity"),
     ;
 
     private final int since;

@@ -9,12 +9,18 @@ package io.kestrel.protocol;
 public sealed interface Recorded {
     Codec<Recorded> CODEC = Codec.of(Recorded.class);
 
+    /** Whether an order named a quantity, or is a market buy by cash alone. */
+    enum SizedBy {
+        LOTS,
+        CASH
+    }
+
     /**
      * The time of the requests that follow, and then the tick that their deadlines go by, if that differs.
      *
      * <p>A lower first byte is a request's {@link Outcome}. The key follows: twice its serial, or for a broker's one more and its first and last account. Then come the matching group and the {@link #PLACES place} that the
      * request was sent to or else two zeros, and then the {@link Request} as it came. A shared account's is followed by the two halves of its ID.
-     * One with the mark of {@link Addendum#markNamedLots} is followed by those, which may be zeros, and then by a 1.
+     * Under the seventh rules, a market buy with as many lots as cash is followed by those, which may be zeros, and then by its {@link SizedBy}.
      */
     int TIME = 128;
 

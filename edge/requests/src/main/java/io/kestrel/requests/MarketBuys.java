@@ -2,6 +2,7 @@ package io.kestrel.requests;
 
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Recorded.Point;
+import io.kestrel.protocol.Recorded.SizedBy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,10 @@ public final class MarketBuys {
      * Amounts are in ticks times lots.
      *
      * @param cash zero if it named none
-     * @param byCashAlone whether it named no quantity
+     * @param sizedBy empty if the record does not say
      * @param spent empty if the record lacks some of its fills
      */
-    public record Terms(long cash, boolean byCashAlone, OptionalLong spent) {}
+    public record Terms(long cash, Optional<SizedBy> sizedBy, OptionalLong spent) {}
 
     private record Fills(long lots, long cost) {
         static final Fills NONE = new Fills(0, 0);
@@ -60,7 +61,7 @@ public final class MarketBuys {
             if (request != null) {
                 return Optional.of(new Terms(
                         RequestTable.PRICE.of(request),
-                        RequestTable.isByCashAlone(request),
+                        RequestTable.sizedBy(request),
                         found.lots == filled ? OptionalLong.of(found.cost) : OptionalLong.empty()));
             }
         }

@@ -6,6 +6,7 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Recorded.Point;
+import io.kestrel.protocol.Recorded.SizedBy;
 import io.kestrel.protocol.shared.ClosedOrder;
 import io.kestrel.protocol.shared.OrderFees;
 import io.kestrel.protocol.shared.RequestId;
@@ -116,7 +117,7 @@ public record OrderSearch(RequestRecord record, RequestName name, List<OmsReply.
                 Results.IMPROVEMENT.of(last),
                 Results.kindOf(last) == OrderEvent.Kind.FILL ? 0 : Results.QUANTITY.of(last),
                 REASONS[(int) Math.max(0, Results.REASON.of(last) - 1)],
-                RequestTable.isByCashAlone(request),
+                RequestTable.sizedBy(request).equals(Optional.of(SizedBy.CASH)),
                 Results.TIME.of(last));
         return new Closed(
                 Results.REQUEST.of(last), order, new OrderFees(Results.FEE.of(last), Results.REBATE.of(last)));

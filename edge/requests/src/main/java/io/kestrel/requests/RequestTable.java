@@ -6,6 +6,7 @@ import static io.kestrel.requests.parquet.Column.Form.RISING;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.EveryField;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Recorded.SizedBy;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.SelfTrade;
 import io.kestrel.protocol.TimeInForce;
@@ -47,7 +48,7 @@ public final class RequestTable {
 
     public static final Column ID_HIGH = TABLE.number("client_order_id_high", RISING);
     public static final Column ID_LOW = TABLE.number("client_order_id_low", REPEATING);
-    public static final Column NAMED_LOTS = TABLE.number("named_lots", REPEATING);
+    public static final Column SIZED_BY = TABLE.text("sized_by", SizedBy.LOTS, SizedBy.CASH);
     public static final List<Column> COLUMNS = TABLE.list();
 
     /** In either table's side. */
@@ -70,9 +71,14 @@ public final class RequestTable {
                 && outcome != code(Outcome.OTHER_CONTENT);
     }
 
-    /** Whether it is a market buy that named no quantity. */
-    static boolean isByCashAlone(long[] row) {
-        return TYPE.isIn(row) && PRICE.of(row) == QUANTITY.of(row) && !NAMED_LOTS.isIn(row);
+    /** Empty for a market buy with as many lots as cash, if it was recorded before the seventh rules. */
+    static Optional<SizedBy> sizedBy(long[] row) {
+        if (!TYPE.isIn(row) || PRICE.of(row) != QUANTITY.of(row)) {
+            return Optional.of(SizedBy.LOTS);
+        }
+        return Stream.of(SizedBy.values())
+                .filter(size -> Columns.code(size) == SIZED_BY.of(row))
+                .findFirst();
     }
 
     /** Empty if it was accepted, or is pending. */

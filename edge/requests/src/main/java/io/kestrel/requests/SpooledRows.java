@@ -297,7 +297,7 @@ final class SpooledRows implements Closeable {
         RequestTable.setTerms(request.read(in), timeMs, numbers.getLong(offsets[at + TIME] + 1), row);
         row[RequestTable.ID_HIGH.index()] = in.remaining() > 0 ? in.varint() : 0;
         row[RequestTable.ID_LOW.index()] = in.remaining() > 0 ? in.varint() : 0;
-        row[RequestTable.NAMED_LOTS.index()] = in.remaining() > 0 ? in.u8() : 0;
+        row[RequestTable.SIZED_BY.index()] = in.remaining() > 0 ? in.u8() + 1 : 0;
         if (offsets[at + RECEIPT] == 0) {
             row[RequestTable.OUTCOME.index()] =
                     outcome == Outcome.ACCEPTED ? RequestTable.PENDING : RequestTable.code(outcome);

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.Recorded.SizedBy;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
-import org.junit.jupiter.api.Test;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class MarketBuysTest {
     private static final int BUYER = 1;
@@ -18,8 +22,12 @@ final class MarketBuysTest {
 
     private final TestVenue venue = new TestVenue(1, 6);
 
-    @Test
-    void aClosedBuyHasItsCashAndWhatItSpentHoweverLongItHasWaited(@TempDir Path folder) {
+    /** The sixth rules recorded the same bytes whether or not it named as many lots as cash. */
+    @ParameterizedTest
+    @CsvSource({"6,", "7, CASH"})
+    void aClosedBuyHasItsCashAndWhatItSpentHoweverLongItHasWaited(
+            int rules, @Nullable SizedBy sizedBy, @TempDir Path folder) {
+        venue.startRules(rules);
         venue.change(1, new OmsChange.SetBand(1, 1_000, 100));
         send(order(SELLER, 100, 2));
         send(order(SELLER, 105, 20));
@@ -43,9 +51,9 @@ final class MarketBuysTest {
         assertThat(closed)
                 .map(order -> order.marketBuy().orElseThrow())
                 .containsExactly(
-                        new MarketBuys.Terms(0, false, OptionalLong.of(100)),
-                        new MarketBuys.Terms(250, false, OptionalLong.of(205)),
-                        new MarketBuys.Terms(450, true, OptionalLong.of(420)));
+                        new MarketBuys.Terms(0, Optional.of(SizedBy.LOTS), OptionalLong.of(100)),
+                        new MarketBuys.Terms(250, Optional.of(SizedBy.LOTS), OptionalLong.of(205)),
+                        new MarketBuys.Terms(450, Optional.ofNullable(sizedBy), OptionalLong.of(420)));
     }
 
     private static Request order(int account, long price, long lots) {

@@ -9,6 +9,7 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Recorded.Point;
+import io.kestrel.protocol.Recorded.SizedBy;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.shared.ClosedOrder;
@@ -130,8 +131,8 @@ final class OrderSearchTest {
         assertThat(new AccountRecord(record, ACCOUNT)
                         .closedOrders(AccountRecord.Cursor.from(venue.timeMs - 1_000), 10)
                         .orders())
-                .map(order -> order.marketBuy().orElseThrow().byCashAlone())
-                .containsExactly(false, true);
+                .map(order -> order.marketBuy().orElseThrow().sizedBy().orElseThrow())
+                .containsExactly(SizedBy.LOTS, SizedBy.CASH);
     }
 
     private void cancelAll() {

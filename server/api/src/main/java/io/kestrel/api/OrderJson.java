@@ -8,6 +8,7 @@ import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.FeeRates;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Recorded.SizedBy;
 import io.kestrel.protocol.shared.ClosedOrder;
 import io.kestrel.protocol.shared.OrderFees;
 import io.kestrel.requests.AccountRecord;
@@ -15,6 +16,7 @@ import io.kestrel.requests.MarketBuys;
 import io.kestrel.requests.Results;
 import io.kestrel.websocket.SharedJson;
 import java.math.BigInteger;
+import java.util.Optional;
 
 /** How the API shows an order. */
 final class OrderJson {
@@ -47,9 +49,9 @@ final class OrderJson {
     static void putClosed(AccountRecord.Closed closed, Instrument instrument, String symbol, ObjectNode out) {
         long[] row = closed.row();
         boolean endsWithAFill = Results.PRICE.isIn(row);
+        Optional<SizedBy> sizedBy = closed.marketBuy().flatMap(MarketBuys.Terms::sizedBy);
         // The lots that such an order has left only stand for its cash.
-        boolean byCashAlone =
-                closed.marketBuy().filter(MarketBuys.Terms::byCashAlone).isPresent();
+        boolean byCashAlone = sizedBy.equals(Optional.of(SizedBy.CASH));
         boolean isFilled = endsWithAFill
                 || (byCashAlone
                         && Results.FILLED.isIn(row)
@@ -60,7 +62,7 @@ final class OrderJson {
                 .put("side", Results.SIDE.label(row))
                 .put("price", Catalogue.price(instrument, Results.ORDER_PRICE.of(row)))
                 .put("filled", Catalogue.quantity(instrument, Results.FILLED.of(row)));
-        if (endsWithAFill || !MarketBuys.isOne(row) || closed.marketBuy().isPresent()) {
+        if (endsWithAFill || !MarketBuys.isOne(row) || sizedBy.isPresent()) {
             out.put("unfilled", Catalogue.quantity(instrument, isFilled || byCashAlone ? 0 : Results.QUANTITY.of(row)));
         }
         if (Results.idOf(row).isValid()) {

@@ -96,20 +96,13 @@ public final class RecordWriter {
         out.u8(group)
                 .varint(place & (Recorded.PLACES - 1))
                 .bytes(batch, request.prefixStart, request.end - request.prefixStart);
-        if (request.hasAddendum() && namesLots(request, batch)) {
-            out.varint(name.high()).varint(name.low()).u8(1);
+        if (request.isMarket() && request.quantity == request.price && venue.has(Feature.RECORDING_SIZED_BY)) {
+            Recorded.SizedBy sizedBy = request.isByCashAlone(batch) ? Recorded.SizedBy.CASH : Recorded.SizedBy.LOTS;
+            out.varint(name.high()).varint(name.low()).u8(sizedBy.ordinal());
         } else if (name.high() != 0) {
             out.varint(name.high()).varint(name.low());
         }
         outbox.end();
-    }
-
-    /** Whether its terms alone would pass it off as a buy by cash alone. */
-    private boolean namesLots(Incoming request, byte[] batch) {
-        return request.isMarket()
-                && request.quantity == request.price
-                && !request.isByCashAlone(batch)
-                && venue.has(Feature.RECORDING_NAMED_LOTS);
     }
 
     public void refused(RefusedRun run, int count) {
