@@ -16,9 +16,10 @@ Three of them took 2.2 cores at 300,000/s on the quiet machine: sealing 0.69, po
 | Cheaper sealing | The profile is flat: zstd 15%, rows into columns 17%, decoding 20%, the first pass 18%, fetching 7%. Scattering each row into columns as it is added, with a copy for columns without nulls, was 5 to 15% slower for one part of a million messages (e6becd5d). Reverted |
 | One seals, and the others check every row against their spools | Not built. By that profile, decoding both the spool and the file costs two thirds of sealing |
 | Two seal, and the third copies if their files are equal | Not built. It saves half as much, and needs two answers |
-| **One seals, and the others copy its files** | 0.92 cores became 0.32, and serving the files takes 0.01 (crowded, one run each). With two groups of each kind on the EPYC, 1.17 became 0.65 |
+| One seals, and the others copy its files (13bac43b) | 0.92 cores became 0.32, and serving the files takes 0.01 (crowded, one run each). With two groups of each kind on the EPYC, 1.17 became 0.65. Reverted, for the reason below |
+| **Each seals its own** | As in 0.6.0 |
 
-We first took the last for weaker, since one flipped bit in the sealer's memory would now reach every copy. But no copy's rows were ever compared with another's of the same IDs: `verify` and the mending compare the files' own checksums and the
+We first took copying for weaker, since one flipped bit in the sealer's memory would now reach every copy. But no copy's rows were ever compared with another's of the same IDs: `verify` and the mending compare the files' own checksums and the
 stream's checksum at the part's end. So such a flip was not found before either, and a reader got it from one ledger in three. It is now a third as likely, and cannot be put right from another ledger by hand.
 What counts as a copy is as it was: a synced spool, or files that were synced and read back. A copied part must also end at the checksum of the ledger's own spool.
 
@@ -26,6 +27,15 @@ The turn is a hash of the part's first ID, so nobody is asked. A ledger seals fo
 With several groups and few threads, two ledgers can wait for each other until then. Parts of under 131,072 messages are not shared, so a quiet venue works as before.
 
 Once, by script, three ledgers recorded 60,000 requests a second while one was frozen for 30 s and another then killed. All three ended with the same eight parts, byte for byte, and `verify` passed.
+
+**It was then reverted.** The argument above counts how often a reader meets a wrong row, and leaves out what is lost. A spool is deleted once its part is sealed, and order management has trimmed the stream by then. So after one flip in the
+sealer, no right copy of that row would exist anywhere, where before there were two. The record cannot be made again, and three copies are kept so that one host's fault costs nothing.
+
+| A check by the copier | Cores saved, of 0.92 | Why not |
+| --- | --- | --- |
+| None | 0.6 | The above |
+| A digest of the rows that the sealer has read | About 0.55 | It misses a flip in the columns, in zstd or in a page before its checksum, which is a third of the work |
+| Every row of the file against its own spool | About 0.2, by the profile | That is 1.3% of the cluster's cores, for turns, a deadline and a second way to install a part |
 
 ### Posting
 
@@ -83,5 +93,5 @@ All but the first are how a failure is noticed, so fewer would cost failover tim
 
 ## Against the aims
 
-**Both are missed, by the sums.** These changes come to about 0.7 cores at 300,000/s, and less at 200/s, where a fully warmed venue took 2.55 before them. The whole cluster was not timed again on the quiet machine for this page.
+**Both are missed, by the sums.** Without sealing in turns, these changes come to about 0.2 cores at 300,000/s, and less at 200/s, where a fully warmed venue took 2.55 before them. The whole cluster was not timed again on the quiet machine for this page.
 Of the 15.9 cores at the peak, 7.0 are the gateways, mostly in the kernel. Leaders' polling is over half of the bus leader's time, and [less of it costs wait](idle-cores.md#what-was-tried).

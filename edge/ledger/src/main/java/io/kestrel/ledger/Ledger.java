@@ -260,13 +260,12 @@ public final class Ledger {
 
     private Recording.Others othersRecording(int omsGroup) {
         String stream = Streams.trades(omsGroup);
-        List<String> posting =
-                Ledgers.posting(config, stream).stream().map(NodeConfig::name).toList();
-        List<String> others =
-                posting.stream().filter(other -> !other.equals(name)).toList();
+        List<String> others = Ledgers.posting(config, stream).stream()
+                .map(NodeConfig::name)
+                .filter(other -> !other.equals(name))
+                .toList();
         return new Recording.Others(
                 others.stream().map(other -> peers.requestsOf(other, omsGroup)).toList(),
-                Math.max(0, posting.indexOf(name)),
                 Ledgers.all(config).stream()
                         .map(NodeConfig::name)
                         .filter(other -> !other.equals(name) && !others.contains(other))

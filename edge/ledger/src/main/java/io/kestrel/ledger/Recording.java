@@ -16,7 +16,6 @@ import io.kestrel.requests.Curator;
 import io.kestrel.requests.Followers;
 import io.kestrel.requests.Recorder;
 import io.kestrel.requests.RequestSource;
-import io.kestrel.requests.SealingTurns;
 import io.kestrel.requests.Shelf;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,12 +40,10 @@ final class Recording {
     /**
      * The other ledgers that post the group, as of now. One that is away has a source that fails, and no point.
      *
-     * @param place how many of them come before this one
      * @param former the rest, which may have parts from an earlier placement
      */
     record Others(
             List<RequestSource> sources,
-            int place,
             List<RequestSource> former,
             List<Point> reached,
             int copiesNeeded,
@@ -75,7 +72,6 @@ final class Recording {
     private Point longSafe = Point.START;
     private Point released = Point.START;
     private long releasedNs;
-    private volatile SealingTurns turns = SealingTurns.ALONE;
     private volatile Point written = Point.START;
     private boolean hasCaughtUp;
     private String trouble = "";
@@ -93,7 +89,7 @@ final class Recording {
         this.omsGroup = omsGroup;
         this.others = others;
         shelf = new Shelf(ledger.dataDir(), config.id(), omsGroup);
-        recorder = new Recorder(shelf, config.tuning().streamBudgetBytes() / 32, part -> turns.sealerOf(part));
+        recorder = new Recorder(shelf, config.tuning().streamBudgetBytes() / 32);
         followers = new Followers(connections, config.members("oms-" + omsGroup), omsGroup);
         curator = new Curator(shelf, ledger.requestRetentionDays(), System::currentTimeMillis);
         leader = connections.group(config.members("oms-" + omsGroup));
@@ -132,7 +128,6 @@ final class Recording {
 
     private void keepRecording(Worker worker) {
         Others now = others.get();
-        turns = SealingTurns.among(now.sources, now.place);
         worker.call(() -> record(now), found -> {
             if (!found.isEmpty() && !found.equals(trouble)) {
                 platform.log(Streams.requests(omsGroup) + ": " + found);

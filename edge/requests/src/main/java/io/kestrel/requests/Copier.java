@@ -7,15 +7,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** Brings parts from another copy. Nothing counts before it has been synced, and read back against its checksums. */
 record Copier(Shelf shelf, RequestSource from) {
-    private static final long POLL_NS = 100_000_000;
-
     /** A spool is sealed here. */
     void copySealed(Part part) throws IOException {
         if (!part.sealed()) {
@@ -27,41 +22,9 @@ record Copier(Shelf shelf, RequestSource from) {
             }
             return;
         }
-        copySealed(part, summary -> {});
-    }
-
-    /**
-     * Takes the files that the other copy makes of a full spool. Returns false if it is too far behind to have begun that part, or has
-     * not sealed it by the deadline. Throws a {@link KestrelException} if it fails, or has other messages.
-     */
-    boolean copyOnceSealed(Spool own, long deadlineNs, Runnable beforeInstalling) throws IOException {
-        Part wanted = own.part();
-        for (; ; LockSupport.parkNanos(POLL_NS)) {
-            Part theirs = RequestRecord.page(from, wanted.start(), 0).parts().stream()
-                    .filter(part -> part.start().equals(wanted.start()) && wanted.contains(part))
-                    .max(Comparator.comparingLong(Part::lastId).thenComparing(Part::sealed))
-                    .orElse(null);
-            if (theirs != null && theirs.sealed() && theirs.contains(wanted)) {
-                copySealed(theirs, summary -> {
-                    if (!summary.last().equals(own.last())) {
-                        throw new KestrelException("it has other messages after ID " + wanted.afterId());
-                    }
-                    beforeInstalling.run();
-                });
-                return true;
-            }
-            if (theirs == null || theirs.sealed() || System.nanoTime() - deadlineNs >= 0) {
-                return false;
-            }
-        }
-    }
-
-    private void copySealed(Part part, Consumer<Summary> beforeInstalling) throws IOException {
         try (Drafts drafts = shelf.drafts(part)) {
             shelf.check(copy(part, PartTable.RESULTS, drafts.results()), part);
-            Summary summary = shelf.check(copy(part, PartTable.REQUESTS, drafts.requests()), part);
-            beforeInstalling.accept(summary);
-            shelf.install(summary, drafts);
+            shelf.install(shelf.check(copy(part, PartTable.REQUESTS, drafts.requests()), part), drafts);
         } catch (DamagedException e) {
             // The other copy then knows, and stops offering it.
             from.ask(new Question.IsSound(part));

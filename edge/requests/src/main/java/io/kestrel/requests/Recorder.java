@@ -48,17 +48,13 @@ public final class Recorder implements Closeable {
 
     /** Only what is synced can be trimmed, so {@code mostUnsyncedBytes} must be well within the stream's budget. */
     public Recorder(Shelf shelf, long mostUnsyncedBytes) {
-        this(shelf, mostUnsyncedBytes, SealingTurns.ALONE);
+        this(shelf, mostUnsyncedBytes, Sealing.SHARED_THREADS);
     }
 
-    public Recorder(Shelf shelf, long mostUnsyncedBytes, SealingTurns turns) {
-        this(shelf, mostUnsyncedBytes, turns, Sealing.SHARED_THREADS);
-    }
-
-    Recorder(Shelf shelf, long mostUnsyncedBytes, SealingTurns turns, Executor sealers) {
+    Recorder(Shelf shelf, long mostUnsyncedBytes, Executor sealers) {
         this.shelf = shelf;
         this.mostUnsyncedBytes = mostUnsyncedBytes;
-        sealing = new Sealing(shelf, sealers, turns, this::onSealed);
+        sealing = new Sealing(shelf, sealers, this::onSealed);
     }
 
     /** How far a power cut would leave the shelf. Any thread may ask. */

@@ -1,14 +1,11 @@
 package io.kestrel.requests;
 
-import io.kestrel.client.KestrelException;
-import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.Recorded.Point;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,8 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * A {@link Recorder}'s full spools, which other threads turn into Parquet. Several may be worked on at once, but they are installed in
- * their order, so a sealed part never follows a spool that a power cut could tear. Where it is another copy's turn, its files are taken if they
- * come in time and end at the spool's checksum. For the recorder's thread.
+ * their order, so a sealed part never follows a spool that a power cut could tear. For the recorder's thread.
  */
 final class Sealing {
     /** Some 8 GB. Beyond it the recorder waits, and the stream grows instead. */
@@ -37,30 +33,24 @@ final class Sealing {
         return thread;
     });
 
-    /** Some seven times what sealing takes. Meanwhile the spool is a copy as any other is. */
-    private static final long PATIENCE_NS = 5_000_000_000L;
-
     private record Job(Spool spool, CompletableFuture<?> sealed) {}
 
     private final Shelf shelf;
     private final Executor threads;
-    private final SealingTurns turns;
     private final Consumer<Point> onSealed;
     private final Deque<Job> jobs = new ArrayDeque<>();
     private volatile boolean abandoning;
 
     /** The threads must start their tasks in order. */
-    Sealing(Shelf shelf, Executor threads, SealingTurns turns, Consumer<Point> onSealed) {
+    Sealing(Shelf shelf, Executor threads, Consumer<Point> onSealed) {
         this.shelf = shelf;
         this.threads = threads;
-        this.turns = turns;
         this.onSealed = onSealed;
     }
 
     void add(Spool spool) throws IOException {
-        Runnable awaitPrevious = jobs.isEmpty() ? () -> {} : jobs.getLast().sealed::join;
-        long deadlineNs = System.nanoTime() + PATIENCE_NS;
-        jobs.addLast(new Job(spool, CompletableFuture.runAsync(() -> seal(spool, deadlineNs, awaitPrevious), threads)));
+        Runnable awaitTurn = jobs.isEmpty() ? () -> {} : jobs.getLast().sealed::join;
+        jobs.addLast(new Job(spool, CompletableFuture.runAsync(() -> seal(spool, awaitTurn), threads)));
         collect();
     }
 
@@ -113,27 +103,14 @@ final class Sealing {
         }
     }
 
-    private void seal(Spool spool, long deadlineNs, Runnable awaitPrevious) {
+    private void seal(Spool spool, Runnable awaitTurn) {
         if (abandoning) {
             throw new CancellationException();
         }
         try {
-            if (!copy(spool, deadlineNs, awaitPrevious)) {
-                shelf.seal(spool.file, spool.last().id(), awaitPrevious);
-            }
+            shelf.seal(spool.file, spool.last().id(), awaitTurn);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    private boolean copy(Spool spool, long deadlineNs, Runnable awaitPrevious) {
-        Optional<RequestSource> sealer = turns.sealerOf(spool.part());
-        try {
-            return sealer.isPresent()
-                    && new Copier(shelf, sealer.get()).copyOnceSealed(spool, deadlineNs, awaitPrevious);
-        } catch (IOException | KestrelException | MalformedException ignored) {
-            // Its files may be of a later format. If the fault is this disk's, sealing meets it too.
-            return false;
         }
     }
 }

@@ -14,24 +14,15 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,10 +147,7 @@ final class RecorderTest {
         Files.createFile(Files.createDirectories(shelf.folder).resolve("2027-01-15"));
         var sealers = new AtomicReference<Executor>(Runnable::run);
         var recorder = new Recorder(
-                shelf,
-                Long.MAX_VALUE,
-                SealingTurns.ALONE,
-                work -> requireNonNull(sealers.get()).execute(work));
+                shelf, Long.MAX_VALUE, work -> requireNonNull(sealers.get()).execute(work));
         assertThatThrownBy(() -> {
                     while (recorder.end().id() < venue.stream("requests-1").lastId()) {
                         recorder.step(venue.upstream(1), List.of());
@@ -172,84 +160,8 @@ final class RecorderTest {
         assertThatThrownBy(() -> recorder.step(venue.upstream(1), List.of())).hasMessageContaining("cannot be sealed");
     }
 
-    @Test
-    void aCopyWaitsForTheFilesOfTheOneWhoseTurnItIs() throws IOException {
-        venue.trade(1_500);
-        var theirs = new Shelf(folder.resolve("sealer"), "cluster", 1);
-        Queue<Runnable> stalled = new ConcurrentLinkedQueue<>();
-        var sealer = new Recorder(theirs, Long.MAX_VALUE, SealingTurns.ALONE, stalled::add);
-        sealer.take(venue.stream("requests-1").after(0, Integer.MAX_VALUE));
-        Set<Part> copied = ConcurrentHashMap.newKeySet();
-
-        // It seals a part only once it has been asked for one.
-        recordBeside(question -> {
-            DirectBuffer answer = theirs.source().ask(question);
-            if (question instanceof Question.ReadFile read) {
-                copied.add(read.part());
-            }
-            Optional.ofNullable(stalled.poll()).ifPresent(job -> new Thread(job).start());
-            return answer;
-        });
-
-        assertThat(copied).containsExactlyInAnyOrderElementsOf(theirs.sealedParts());
-        assertSame(copy("copier").catchUp(), copy("sound").catchUp());
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"away", "behind", "stalled", "damaged", "of another history"})
-    void itSealsThemItselfIfThatOneIs(String state) throws IOException {
-        venue.trade(1_500);
-        var other = new TestVenue(1, 5);
-        other.timeMs += state.equals("of another history") ? 1 : 0;
-        other.trade(state.equals("behind") ? 10 : 1_500);
-        var sealer = new TestCopy(other, folder.resolve("sealer"), 1);
-        if (state.equals("stalled")) {
-            spoolAll(sealer.shelf, new ArrayList<>());
-        } else {
-            sealer.catchUp();
-        }
-        for (Path file : state.equals("damaged") ? sealer.files(PartTable.RESULTS) : List.<Path>of()) {
-            byte[] bytes = Files.readAllBytes(file);
-            bytes[10]++;
-            Files.write(file, bytes);
-        }
-
-        recordBeside(state.equals("away") ? TestCopy.AWAY : sealer.shelf.source());
-
-        assertSame(copy("copier").catchUp(), copy("sound").catchUp());
-    }
-
-    @Test
-    void allCopiesAgreeWhoSealsALargePartAndEachHasItsShare() {
-        List<RequestSource> all = Stream.of(1, 2, 3)
-                .<RequestSource>map(number -> question -> new UnsafeBuffer(new byte[number]))
-                .toList();
-        List<RequestSource> chosen = new ArrayList<>();
-        for (long afterId = 0; afterId < 300L << 20; afterId += 1 << 20) {
-            Set<RequestSource> named = new HashSet<>();
-            for (RequestSource own : all) {
-                var turns = SealingTurns.among(
-                        all.stream().filter(other -> !other.equals(own)).toList(), all.indexOf(own));
-                named.add(turns.sealerOf(Part.spooled(1, afterId, afterId + (1 << 20)))
-                        .orElse(own));
-                assertThat(turns.sealerOf(Part.spooled(1, afterId, afterId + 1_000)))
-                        .isEmpty();
-            }
-            assertThat(named).hasSize(1);
-            chosen.addAll(named);
-        }
-        assertThat(all).allMatch(own -> Collections.frequency(chosen, own) > 75);
-    }
-
-    private void recordBeside(RequestSource sealer) throws IOException {
-        var shelf = new Shelf(folder.resolve("copier"), "cluster", 1);
-        try (var recorder = new Recorder(shelf, Long.MAX_VALUE, part -> Optional.of(sealer))) {
-            recorder.take(venue.stream("requests-1").after(0, Integer.MAX_VALUE));
-        }
-    }
-
     private Recorder spoolAll(Shelf shelf, List<Runnable> stalled) throws IOException {
-        var recorder = new Recorder(shelf, Long.MAX_VALUE, SealingTurns.ALONE, stalled::add);
+        var recorder = new Recorder(shelf, Long.MAX_VALUE, stalled::add);
         recorder.take(venue.stream("requests-1").after(0, Integer.MAX_VALUE));
         assertThat(stalled).hasSizeGreaterThan(3);
         return recorder;
