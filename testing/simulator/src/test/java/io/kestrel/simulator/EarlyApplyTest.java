@@ -214,7 +214,11 @@ class EarlyApplyTest {
         scenario.world.network().mendAll();
         old.host().resume();
         scenario.exchange.traders().send(20);
-        scenario.exchange.await("the cut", () -> scenario.statusOf(old).commitIndex() > staleLastIndex);
+        // Commands must take the lost entries' places to the end, since a later check would hide the dispute.
+        scenario.exchange.await("the cut", () -> {
+            scenario.exchange.traders().send(1);
+            return scenario.statusOf(old).commitIndex() > staleLastIndex;
+        });
         assertThat(scenario.logOf(old)).noneMatch(line -> line.startsWith(UNDID));
         long commitIndex = scenario.statusOf(old).commitIndex();
 
