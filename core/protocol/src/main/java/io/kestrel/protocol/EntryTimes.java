@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 
 /**
@@ -17,6 +18,13 @@ public final class EntryTimes {
         arrivedUs = new long[entries];
         commitUs = new int[entries];
         applyUs = new int[entries];
+    }
+
+    /** The place of the entry that holds an ID, or -1. The first entry may stand for any number of earlier ones, so it never counts. */
+    public int entryOf(long id) {
+        int found = Arrays.binarySearch(lastIds, id);
+        int entry = found >= 0 ? found : -found - 1;
+        return entry > 0 && entry < lastIds.length ? entry : -1;
     }
 
     /** Writes {@code count} entries from a place, going round at the end. */

@@ -469,9 +469,13 @@ public sealed interface NodeMessage {
     @Tag(248)
     record KeepRoll(long call, String group, long generation, Lineage lineage) implements Upkeep {}
 
-    /** Any replica answers with the {@link EntryTimes} of a stream that it has taken in, or made of gateways' batches. */
+    /** Any replica answers with the {@link EntryTimes} from when it last led: of the entry with one ID and the one before, or all for 0. */
     @Tag(100)
-    record GetEntryTimes(long call, String stream) implements Upkeep {}
+    record GetEntryTimes(long call, String stream, @Since(7) long id) implements Upkeep {
+        public GetEntryTimes(long call, String stream) {
+            this(call, stream, 0);
+        }
+    }
 
     /** Why a receiver did not take a fence or an append. */
     enum Refusal {

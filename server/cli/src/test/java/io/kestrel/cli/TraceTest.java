@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.Threads;
 import io.kestrel.operations.trace.Tracer;
 import io.kestrel.protocol.Outcome;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +75,7 @@ class TraceTest {
                     "Held up: a result in results-1 is not on the bus: ");
             local.ok("start bus-1-a");
             await(cluster, 1, 5, "applied by oms-1", "trades-1 ID 4:", "posted by the ledger", CLEAR);
+            assertStagesAreTimed(local, cluster, buyer);
 
             local.ok("stop matching-1-a");
             CompletableFuture<Outcome> cancel = CompletableFuture.supplyAsync(() -> seller.cancelAll(1));
@@ -89,6 +93,22 @@ class TraceTest {
             local.ok("stop oms-1-a");
             local.run("trace 1 1").failedWith(1, "oms-1-a is down");
         }
+    }
+
+    private static void assertStagesAreTimed(TestCluster local, Cluster cluster, TestTrader buyer) throws IOException {
+        cluster.process("matching-1-a").pause();
+        CompletableFuture<?> order = CompletableFuture.runAsync(() -> buyer.buy(1, 6, 1));
+        await(cluster, 1, 6, "time         +0.00 ms  oms-1-a took the request: commit ");
+        Threads.sleep(Duration.ofSeconds(1));
+        cluster.process("matching-1-a").resume();
+        order.join();
+
+        await(cluster, 1, 6, "matching-1-a took the request: commit ");
+        assertThat(local.ok("trace 1 6")).anyMatch(line -> line.matches(
+                "time +\\+\\d{4,}\\.\\d\\d ms  oms-1-a took matching's receipt, for report ID \\d+: commit .* ms, apply .* ms"));
+        Path log = cluster.process("matching-1-a").log();
+        Await.until(TestCluster.PATIENCE, () -> Files.readString(log).contains("the whole process stalled"));
+        assertThat(Files.readString(log)).containsPattern("the whole process stalled for \\d{4,} ms: it was stopped");
     }
 
     private static void await(Cluster cluster, int account, long request, String... parts) throws IOException {

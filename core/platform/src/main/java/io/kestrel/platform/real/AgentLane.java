@@ -37,6 +37,7 @@ final class AgentLane implements Agent {
     private final ReentrantLock lock;
     private final Unwritten unwritten;
     private final Thread thread;
+    private final WatchedThread steps;
     private final ManualIoEventLoop poller;
     private final Queue<Callable<Runnable>> jobs = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> callbacks = new ConcurrentLinkedQueue<>();
@@ -56,6 +57,7 @@ final class AgentLane implements Agent {
         this.loop = loop;
         this.lock = lock;
         this.unwritten = unwritten;
+        steps = loop.watch(WatchedThread.URGENT_LIMIT_NS);
         thread = new FastThreadLocalThread(this::run, name);
         poller = new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
             @Override
@@ -133,11 +135,14 @@ final class AgentLane implements Agent {
             while (!finishing || !jobs.isEmpty()) {
                 Callable<Runnable> job = jobs.poll();
                 if (job != null) {
+                    steps.begin(System.nanoTime());
                     callbacks.add(job.call());
                 } else {
                     poller.run(0);
+                    steps.begin(System.nanoTime());
                 }
                 standIn();
+                steps.end(System.nanoTime());
             }
         } catch (Throwable failure) {
             // No later job runs, since it may assume that this one worked.

@@ -18,6 +18,7 @@ final class ComputeLane implements ComputeWorker {
 
     private final EventLoop loop;
     private final Thread thread;
+    private final WatchedThread steps;
     private final Queue<Runnable> jobs = new ConcurrentLinkedQueue<>();
     private long started;
     private volatile long ended;
@@ -25,6 +26,7 @@ final class ComputeLane implements ComputeWorker {
 
     ComputeLane(String name, EventLoop loop) {
         this.loop = loop;
+        steps = loop.watch(WatchedThread.URGENT_LIMIT_NS);
         thread = new Thread(() -> loop.guard(this::work), name);
         thread.setDaemon(true);
         thread.start();
@@ -80,7 +82,9 @@ final class ComputeLane implements ComputeWorker {
         while (loop.isRunning()) {
             Runnable job = jobs.poll();
             if (job != null) {
+                steps.begin(System.nanoTime());
                 job.run();
+                steps.end(System.nanoTime());
                 pollForNext();
             } else {
                 LockSupport.park();

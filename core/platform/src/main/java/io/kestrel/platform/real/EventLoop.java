@@ -84,6 +84,8 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     private long wakeByNs = readNs;
     private boolean hasDeadline;
     private final List<AgentLane> agents = new ArrayList<>();
+    private final List<Runnable> watches = new CopyOnWriteArrayList<>();
+    private final WatchedThread watched;
 
     /** Held by whichever thread runs the program. The loop lets go while it waits, so that its agent can stand in. */
     private final ReentrantLock lock = new ReentrantLock();
@@ -95,7 +97,8 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             long handshakeMs,
             ListeningSockets ports,
             Consumer<String> log,
-            Consumer<Throwable> fatal) {}
+            Consumer<Throwable> fatal,
+            boolean logsStalls) {}
 
     private EventLoop(String name, Host host, int readsPerTurn) {
         this.host = host;
@@ -106,19 +109,21 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
                 thread, EpollIoHandler.newFactory(readsPerTurn, DefaultSelectStrategyFactory.INSTANCE));
         network = new TcpNetwork(this, host);
         helpSiblings = network.unwritten::helpSiblings;
+        watched = watch(WatchedThread.URGENT_LIMIT_NS);
     }
 
-    /** Starts a loop that logs to standard error, and halts the process with status 1 if an exception escapes. */
+    /** Starts a loop that logs to standard error, its stalls included, and halts the process with status 1 if an exception escapes. */
     public static EventLoop server(String name, KeyCheck keys, Tls tls) {
         // The detector takes a stack trace for one buffer in 128.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-        return server(name, keys, tls, ServerLog.INSTANCE::add, ServerLog.INSTANCE::halt);
+        ServerLog log = ServerLog.INSTANCE;
+        return start(name, new Host(keys, tls, Handshake.LIMIT_MS, new ListeningSockets(), log::add, log::halt, true));
     }
 
     /** Starts a loop that can listen. If an exception escapes, it goes to {@code fatal} and the loop ends. */
     public static EventLoop server(
             String name, KeyCheck keys, Tls tls, Consumer<String> log, Consumer<Throwable> fatal) {
-        return start(name, new Host(keys, tls, Handshake.LIMIT_MS, new ListeningSockets(), log, fatal));
+        return start(name, new Host(keys, tls, Handshake.LIMIT_MS, new ListeningSockets(), log, fatal, false));
     }
 
     /** Starts a loop, on a daemon thread, that only connects. It logs to {@link System.Logger} at debug level. */
@@ -129,7 +134,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     /** The same, for a program whose sending must not wait behind more than this many sockets' input. */
     public static EventLoop client(String name, Tls tls, int readsPerTurn, Consumer<Throwable> fatal) {
         Consumer<String> log = event -> System.getLogger("io.kestrel").log(System.Logger.Level.DEBUG, event);
-        return start(name, new Host(null, tls, Handshake.LIMIT_MS, new ListeningSockets(), log, fatal), readsPerTurn);
+        return start(name, new Host(null, tls, Handshake.LIMIT_MS, new ListeningSockets(), log, fatal, false), readsPerTurn);
     }
 
     /** Starts another loop with these settings. Siblings that listen on one address take its connections in turn. */
@@ -297,7 +302,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     @Override
     public Worker worker(String name) {
-        return lane(name, Urgency.BACKGROUND);
+        return lane(name, watch(WatchedThread.BACKGROUND_LIMIT_NS));
     }
 
     @Override
@@ -324,15 +329,24 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     /** For jobs that write nothing and may block for long. Closing the loop does not wait for them. */
     Worker abandonedWorker(String name) {
-        Lane lane = lane(name, Urgency.BACKGROUND);
+        Lane lane = lane(name, new WatchedThread(Long.MAX_VALUE));
         lane.abandonAtClose();
         return lane;
     }
 
-    private Lane lane(String name, Urgency urgency) {
-        Lane lane = new Lane(thread.getName() + "-" + name, this, urgency);
+    private Lane lane(String name, WatchedThread jobs) {
+        Lane lane = new Lane(thread.getName() + "-" + name, this, Urgency.BACKGROUND, jobs);
         lanes.add(lane);
         return lane;
+    }
+
+    /** A node logs the thread's steps that pass the limit, for as long as this loop runs. */
+    WatchedThread watch(long limitNs) {
+        WatchedThread steps = new WatchedThread(limitNs);
+        if (host.logsStalls()) {
+            watches.add(StallWatch.INSTANCE.watch(steps, host.log()));
+        }
+        return steps;
     }
 
     @Override
@@ -473,6 +487,10 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             writtenNs = endNs;
         }
         pace.onWorked(nowNs, endNs);
+        // The turn that builds a program may take as long as its data does to load.
+        if (!cycles.isEmpty()) {
+            watched.begin(endNs);
+        }
         return workLeft;
     }
 
@@ -516,6 +534,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
 
     private void release() {
         try {
+            watches.forEach(Runnable::run);
             network.close();
             var unused = io.shutdownGracefully(0, 0, TimeUnit.SECONDS);
             while (!io.isTerminated()) {

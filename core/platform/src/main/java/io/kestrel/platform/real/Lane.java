@@ -11,16 +11,15 @@ import java.util.function.Consumer;
 /** A {@link Worker} on a thread of its own. */
 final class Lane implements Worker {
     private static final long FINISH_SECONDS = 10;
-    private static final long IDLE = Long.MIN_VALUE;
 
     private final EventLoop loop;
     private final ExecutorService thread;
+    private final WatchedThread jobs;
     private boolean failed;
     private boolean abandoned;
-    /** When the job in progress began. */
-    private volatile long startNs = IDLE;
 
-    Lane(String name, EventLoop loop, Urgency urgency) {
+    Lane(String name, EventLoop loop, Urgency urgency, WatchedThread jobs) {
+        this.jobs = jobs;
         this.loop = loop;
         thread = Executors.newSingleThreadExecutor(urgency.daemons(name));
     }
@@ -32,10 +31,10 @@ final class Lane implements Worker {
             if (failed) {
                 return;
             }
-            startNs = System.nanoTime();
+            jobs.begin(System.nanoTime());
             try {
                 T result = job.call();
-                startNs = IDLE;
+                jobs.end(System.nanoTime());
                 loop.execute(() -> done.accept(result));
             } catch (Throwable failure) {
                 failed = true;
@@ -46,8 +45,8 @@ final class Lane implements Worker {
 
     /** For how long the job in progress has run, unless it is expected to block. */
     long jobNs() {
-        long sinceNs = startNs;
-        return sinceNs == IDLE || abandoned ? 0 : System.nanoTime() - sinceNs;
+        long sinceNs = jobs.startNs();
+        return sinceNs == WatchedThread.IDLE || abandoned ? 0 : System.nanoTime() - sinceNs;
     }
 
     void abandonAtClose() {

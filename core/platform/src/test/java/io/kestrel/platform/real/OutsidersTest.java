@@ -30,7 +30,7 @@ class OutsidersTest {
                     600_000,
                     new ListeningSockets(() -> new Admissions(LIMIT)),
                     net.log::add,
-                    net.failure::complete));
+                    net.failure::complete, false));
     private final List<RawPeer> peers = new ArrayList<>();
 
     @AfterEach

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeMs its entry's
  * @param inlet the inlet that it was for, as the command left it
- * @param ends after a gateway's batch, where the streams that it may have written end
+ * @param ends where the streams that it may have written end
  */
 public record Applied(
         long index,

@@ -9,8 +9,11 @@ import io.kestrel.replication.Leadership;
 import io.kestrel.stream.LogCommand;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,9 @@ public final class Proposer implements MachineAdapter.Observer {
     private static final int SMOOTHED_COMMITS = 16;
 
     private static final long STALL_NS = 1_000_000_000;
+
+    /** Far beyond an election, or a round trip between sites. */
+    private static final long LOGGED_WAIT_NS = 500_000_000;
 
     private static final class Waiter {
         final long index;
@@ -52,6 +58,8 @@ public final class Proposer implements MachineAdapter.Observer {
 
     private @Nullable Waiter told;
 
+    private Predicate<String> timedOutputs = stream -> false;
+    private long waitLoggedNs;
     private long leadChanges;
     private long appliedTimeMs;
     private long toldNs;
@@ -61,6 +69,7 @@ public final class Proposer implements MachineAdapter.Observer {
         this.platform = platform;
         this.replica = replica;
         toldNs = platform.nanoTime();
+        waitLoggedNs = toldNs;
         stopwatch = new Stopwatch((int) Math.min(MOST_TIMED_ENTRIES, 1 + ringBytes / RING_BYTES_PER_TIMED_ENTRY));
     }
 
@@ -160,6 +169,9 @@ public final class Proposer implements MachineAdapter.Observer {
         uncommitted.clear();
         waiters.clear();
         answers.clear();
+        if (replica.get().isLeading()) {
+            stopwatch.clear();
+        }
     }
 
     @Override
@@ -170,8 +182,32 @@ public final class Proposer implements MachineAdapter.Observer {
         if (!waiters.isEmpty() && waiters.getFirst().index == applied.index()) {
             told = waiters.removeFirst();
             toldNs = platform.nanoTime();
-            told.done.accept(applied);
+            Waiter waiter = told;
+            waiter.done.accept(applied);
+            keepTimes(waiter, applied.ends());
         }
+    }
+
+    private void keepTimes(Waiter waiter, List<Applied.End> ends) {
+        for (int i = 0; i < ends.size(); i++) {
+            Applied.End end = ends.get(i);
+            if (timedOutputs.test(end.stream())) {
+                stopwatch.keep(end.stream(), end.lastId(), waiter.arrivedNs, waiter.committedNs, toldNs);
+            }
+        }
+        // Of those that have waited together, the first has waited longest.
+        if (toldNs - waiter.arrivedNs >= LOGGED_WAIT_NS && waiter.arrivedNs - waitLoggedNs >= 0) {
+            waitLoggedNs = toldNs;
+            platform.log("the log stalled: entry " + waiter.index + " took "
+                    + TimeUnit.NANOSECONDS.toMillis(waiter.committedNs - waiter.arrivedNs)
+                    + " ms to reach a majority's disks, and "
+                    + TimeUnit.NANOSECONDS.toMillis(toldNs - waiter.committedNs) + " ms more to be applied and agreed");
+        }
+    }
+
+    /** Has every command's times filed under the last ID that it wrote to each of these streams. */
+    public void timeOutputs(Predicate<String> streams) {
+        timedOutputs = streams;
     }
 
     @Override

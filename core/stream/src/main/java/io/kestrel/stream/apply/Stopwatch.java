@@ -33,6 +33,14 @@ public final class Stopwatch {
     }
 
     void record(String stream, long lastId, long arrivedNs, long committedNs, long appliedNs) {
+        if (keep(stream, lastId, arrivedNs, committedNs, appliedNs)) {
+            commits.record(committedNs - arrivedNs);
+            applies.record(appliedNs - committedNs);
+        }
+    }
+
+    /** Leaves the histograms alone. Returns whether the entry brought the stream anything. */
+    boolean keep(String stream, long lastId, long arrivedNs, long committedNs, long appliedNs) {
         Ring ring = rings.get(stream);
         if (ring == null) {
             ring = new Ring(capacity);
@@ -41,10 +49,8 @@ public final class Stopwatch {
         EntryTimes times = ring.times;
         int at = (int) ((ring.count + capacity - 1) % capacity);
         if (ring.count > 0 && lastId <= times.lastIds[at]) {
-            return;
+            return false;
         }
-        commits.record(committedNs - arrivedNs);
-        applies.record(appliedNs - committedNs);
         long arrivedUs = arrivedNs / 1_000;
         long committedUs = committedNs / 1_000;
         if (arrivedUs - times.arrivedUs[at] > TOGETHER_US || committedUs != times.arrivedUs[at] + times.commitUs[at]) {
@@ -54,13 +60,28 @@ public final class Stopwatch {
         }
         times.lastIds[at] = lastId;
         times.applyUs[at] = (int) Math.min(appliedNs / 1_000 - committedUs, Integer.MAX_VALUE);
+        return true;
     }
 
-    /** As {@link EntryTimes}. */
-    public DirectBuffer latest(String stream) {
+    /** The next entry would otherwise seem to hold all that other leaders have taken since the last. */
+    void clear() {
+        rings.values().forEach(ring -> ring.count = 0);
+    }
+
+    /** As {@link EntryTimes}: the entry that holds the ID and the one before it, or all of them for 0. */
+    public DirectBuffer latest(String stream, long id) {
         Ring ring = rings.getOrDefault(stream, new Ring(0));
-        int count = (int) Math.min(ring.count, capacity);
-        return ring.times.encode((int) ((ring.count - count) % capacity), count);
+        long from = Math.max(0, ring.count - capacity);
+        long until = ring.count;
+        while (id > 0 && until - from > 2) {
+            long middle = (from + until - 1) / 2;
+            if (ring.times.lastIds[(int) (middle % capacity)] < id) {
+                from = middle;
+            } else {
+                until = middle + 1;
+            }
+        }
+        return ring.times.encode((int) (from % capacity), (int) (until - from));
     }
 
     public void measure(Readings out) {

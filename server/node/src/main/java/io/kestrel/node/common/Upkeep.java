@@ -93,7 +93,7 @@ public final class Upkeep {
         } else if (request instanceof NodeMessage.IssueKey issue) {
             new KeyDesk(platform).onIssue(session, issue);
         } else if (request instanceof NodeMessage.GetEntryTimes times) {
-            reply.accept(proposer.stopwatch().latest(times.stream()));
+            reply.accept(proposer.stopwatch().latest(times.stream(), times.id()));
         } else if (request instanceof NodeMessage.ReadSnapshot read) {
             downloads.onRead(session, read);
         } else if (request instanceof NodeMessage.Rehearse rehearse) {

@@ -72,6 +72,7 @@ public final class OmsProgram implements Program {
         routes = node.routes();
         number = Streams.source(node.group());
         Platform platform = node.platform();
+        node.proposer().timeOutputs(stream -> stream.startsWith("orders-") || stream.startsWith("reports-"));
         input = new InputControl(platform, node.group(), node.replica(), node.proposer(), node.pressures());
         deadlines = new DeadlineClock(node);
         batches = new Batches(platform, node.replica(), node.proposer(), input, node.confirmations(), deadlines);

@@ -20,6 +20,7 @@ final class Story {
         RESULT,
         REPORT,
         TRADE,
+        TIME,
         NOW
     }
 

@@ -42,6 +42,7 @@ public final class Tracer {
     private final int omsGroup;
     private final String oms;
     private final Story story = new Story();
+    private final StageTimes times;
 
     /** What a fill traded, seen from the traced account. */
     record Terms(int instrument, boolean buy, long price, long quantity) {}
@@ -55,6 +56,7 @@ public final class Tracer {
         this.request = request;
         this.omsGroup = omsGroup;
         this.oms = "oms-" + omsGroup;
+        this.times = new StageTimes(scene, omsGroup);
     }
 
     /** The request's story, as lines for an operator. */
@@ -90,6 +92,7 @@ public final class Tracer {
             case PENDING -> followPending();
             default -> followAnswered(state);
         }
+        times.tell(story);
         for (OmsReply.Order order : state.order()) {
             story.tell(
                     Step.NOW,
@@ -131,6 +134,7 @@ public final class Tracer {
             return !found.isEmpty();
         });
         found.forEach((id, text) -> story.tell(Step.REQUEST, stream + " ID " + id + ": " + text));
+        found.keySet().forEach(id -> times.onRequest(matchingGroup, id));
         return found.keySet().stream()
                 .filter(id -> !scene.isPublished(stream, id))
                 .findFirst()
@@ -144,6 +148,7 @@ public final class Tracer {
         NavigableMap<Long, Report> reports = findReports();
         Optional<Report> answer =
                 reports.values().stream().filter(Tracer::isAnswer).findFirst();
+        reports.forEach(times::onReport);
         if (answer.isPresent() && answer.get().kind == Report.Kind.REFUSED) {
             story.tell(Step.ANSWER, refusal(answer.get().outcome));
             return;
@@ -178,7 +183,7 @@ public final class Tracer {
         reported.stream()
                 .limit(Math.max(0, reported.size() - held))
                 .forEach(id -> trimmed.put(id, termsOf(requireNonNull(reports.get(id)))));
-        new TradeTracer(scene, story, account, omsGroup).follow(trimmed, fills);
+        new TradeTracer(scene, story, times, account, omsGroup).follow(trimmed, fills);
     }
 
     private NavigableMap<Long, Report> findReports() {
@@ -226,6 +231,7 @@ public final class Tracer {
         List<Fill> fills = new ArrayList<>();
         found.forEach((id, result) -> {
             story.tell(Step.RESULT, stream + " ID " + id + ": " + Wording.of(result) + "; " + progressOf(stream, id));
+            times.onPublished(stream, id);
             if (result.kind == Result.Kind.FILL) {
                 fills.add(new Fill(group, id));
             }

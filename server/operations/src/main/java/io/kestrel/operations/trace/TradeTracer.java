@@ -41,6 +41,7 @@ final class TradeTracer {
 
     private final Scene scene;
     private final Story story;
+    private final StageTimes times;
     private final int account;
     private final int omsGroup;
     private final int omsGroups;
@@ -50,9 +51,10 @@ final class TradeTracer {
     private final List<String> ledgerTroubles = new ArrayList<>();
     private boolean searchedAll = true;
 
-    TradeTracer(Scene scene, Story story, int account, int omsGroup) {
+    TradeTracer(Scene scene, Story story, StageTimes times, int account, int omsGroup) {
         this.scene = scene;
         this.story = story;
+        this.times = times;
         this.account = account;
         this.omsGroup = omsGroup;
         this.omsGroups = scene.cluster().config().groups("oms");
@@ -147,6 +149,7 @@ final class TradeTracer {
 
     private String describe(Found trade) {
         String stream = Streams.trades(trade.omsGroup);
+        times.onPublished(stream, trade.id);
         return stream + " ID " + trade.id + ": " + trade.text + "; " + progressOf(stream, trade.id) + " ("
                 + trade.venueId + ")";
     }

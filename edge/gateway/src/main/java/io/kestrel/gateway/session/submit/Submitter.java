@@ -74,6 +74,8 @@ public final class Submitter implements GroupLink.Listener {
 
     private static final long GAP_NS_PER_GATEWAY = 100_000;
 
+    private static final long LOGGED_WAIT_NS = 500_000_000;
+
     public final LogClock clock = new LogClock();
 
     private final Platform platform;
@@ -208,7 +210,7 @@ public final class Submitter implements GroupLink.Listener {
             throw new IllegalStateException("order management rejects this gateway's batches: " + rejected.cause());
         }
         if (message instanceof NodeMessage.Submitted submitted) {
-            unconfirmed.confirm(submitted.bytes(), platform.nanoTime());
+            confirm(submitted.bytes(), platform.nanoTime());
             overload.onConfirmed(submitted, platform.nanoTime());
             window.onConfirmed(submitted.bytes(), submitted.waitedMs(), overload.isNear(), unconfirmed);
             if (unconfirmed.hasTimedAny()
@@ -217,6 +219,15 @@ public final class Submitter implements GroupLink.Listener {
             }
         } else if (message instanceof NodeMessage.TickIsBehind) {
             onTimeLost();
+        }
+    }
+
+    private void confirm(int bytes, long nowNs) {
+        long waitedNs = unconfirmed.waitNs(nowNs);
+        unconfirmed.confirm(bytes, nowNs);
+        if (waitedNs >= LOGGED_WAIT_NS && unconfirmed.waitNs(nowNs) == 0) {
+            platform.log("requests stalled: the group of " + link.roll().get(0).name() + " took "
+                    + waitedNs / 1_000_000 + " ms to confirm a batch");
         }
     }
 
