@@ -39,6 +39,11 @@ class DrillTest {
     }
 
     @Test
+    void aLargeStateComesThroughRestartsAndARebuild() throws IOException {
+        drill("large-state", "oms-1", "with every process killed and started, trading went on");
+    }
+
+    @Test
     void aWokenLeaderIsRefused() throws IOException {
         drill("woken-leader", "results-1", "having restarted, bus-1 refused");
     }

@@ -104,8 +104,10 @@ class TraceTest {
         order.join();
 
         await(cluster, 1, 6, "matching-1-a took the request: commit ");
-        assertThat(local.ok("trace 1 6")).anyMatch(line -> line.matches(
-                "time +\\+\\d{4,}\\.\\d\\d ms  oms-1-a took matching's receipt, for report ID \\d+: commit .* ms, apply .* ms"));
+        assertThat(local.ok("trace 1 6"))
+                .anyMatch(
+                        line -> line.matches(
+                                "time +\\+\\d{4,}\\.\\d\\d ms  oms-1-a took matching's receipt, for report ID \\d+: commit .* ms, apply .* ms"));
         Path log = cluster.process("matching-1-a").log();
         Await.until(TestCluster.PATIENCE, () -> Files.readString(log).contains("the whole process stalled"));
         assertThat(Files.readString(log)).containsPattern("the whole process stalled for \\d{4,} ms: it was stopped");

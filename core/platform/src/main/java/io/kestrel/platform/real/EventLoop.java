@@ -134,7 +134,8 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     /** The same, for a program whose sending must not wait behind more than this many sockets' input. */
     public static EventLoop client(String name, Tls tls, int readsPerTurn, Consumer<Throwable> fatal) {
         Consumer<String> log = event -> System.getLogger("io.kestrel").log(System.Logger.Level.DEBUG, event);
-        return start(name, new Host(null, tls, Handshake.LIMIT_MS, new ListeningSockets(), log, fatal, false), readsPerTurn);
+        return start(
+                name, new Host(null, tls, Handshake.LIMIT_MS, new ListeningSockets(), log, fatal, false), readsPerTurn);
     }
 
     /** Starts another loop with these settings. Siblings that listen on one address take its connections in turn. */

@@ -88,8 +88,8 @@ final class StallWatch {
         }
 
         boolean explains(Stall stall) {
-            long overlapNs =
-                    Math.min(span.endNs() - stall.startNs(), stall.lengthNs()) - Math.max(0, span.startNs() - stall.startNs());
+            long overlapNs = Math.min(span.endNs() - stall.startNs(), stall.lengthNs())
+                    - Math.max(0, span.startNs() - stall.startNs());
             return stall.lengthNs() - overlapNs < LOOK_NS;
         }
 
@@ -148,7 +148,8 @@ final class StallWatch {
                 loggedAsLasting = false;
                 return;
             }
-            usage = ", using " + Math.min(100, 100 * (ranNs - sample.ranNs) / (soFar.endNs() - sample.takenNs)) + "% of a core";
+            usage = ", using " + Math.min(100, 100 * (ranNs - sample.ranNs) / (soFar.endNs() - sample.takenNs))
+                    + "% of a core";
             if (!loggedAsLasting && soFar.lengthNs() >= LASTING_NS && (pause == null || !pause.explains(soFar))) {
                 loggedAsLasting = true;
                 log.accept(name() + " has been stalled for " + millis(soFar.lengthNs()) + " ms"
@@ -171,8 +172,8 @@ final class StallWatch {
                 .filter(frame -> frame.equals(stack[0]) || frame.getClassName().startsWith("io.kestrel."))
                 .filter(frame -> !frame.getClassName().contains("$$Lambda"))
                 .limit(FRAMES)
-                .map(frame -> frame.getClassName().substring(frame.getClassName().lastIndexOf('.') + 1) + "."
-                        + frame.getMethodName())
+                .map(frame -> frame.getClassName()
+                                .substring(frame.getClassName().lastIndexOf('.') + 1) + "." + frame.getMethodName())
                 .collect(Collectors.joining(" < "));
     }
 }

@@ -185,8 +185,8 @@ class HandshakeTest {
     @Test
     void aSilentStrangerIsDroppedAndASilentMemberKept() throws IOException {
         net.server.close();
-        var impatient =
-                new EventLoop.Host(KEYS, Tls.NONE, 1000, new ListeningSockets(), net.log::add, net.failure::complete, false);
+        var impatient = new EventLoop.Host(
+                KEYS, Tls.NONE, 1000, new ListeningSockets(), net.log::add, net.failure::complete, false);
         try (EventLoop loop = EventLoop.start("impatient", impatient)) {
             Recorder heard = net.listen(loop, 100, new Recorder());
             try (RawPeer member = net.dialRaw()) {

@@ -30,7 +30,8 @@ class OutsidersTest {
                     600_000,
                     new ListeningSockets(() -> new Admissions(LIMIT)),
                     net.log::add,
-                    net.failure::complete, false));
+                    net.failure::complete,
+                    false));
     private final List<RawPeer> peers = new ArrayList<>();
 
     @AfterEach

@@ -13,7 +13,16 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StallWatchTest {
     private final List<String> log = new CopyOnWriteArrayList<>();
-    private final EventLoop server = EventLoop.start("server", new EventLoop.Host(Loopback.KEYS, Tls.NONE, 1_000, new ListeningSockets(), log::add, Throwable::printStackTrace, true));
+    private final EventLoop server = EventLoop.start(
+            "server",
+            new EventLoop.Host(
+                    Loopback.KEYS,
+                    Tls.NONE,
+                    1_000,
+                    new ListeningSockets(),
+                    log::add,
+                    Throwable::printStackTrace,
+                    true));
 
     @AfterEach
     void stop() {
@@ -28,7 +37,8 @@ class StallWatchTest {
 
     @Test
     void soIsASyncs() {
-        assertLogged("server-log", job -> server.execute(() -> server.agent("log").run(job::run, () -> {})));
+        assertLogged(
+                "server-log", job -> server.execute(() -> server.agent("log").run(job::run, () -> {})));
     }
 
     @Test
@@ -40,8 +50,7 @@ class StallWatchTest {
     void soIsApplyings() {
         assertLogged(
                 "server-apply",
-                job -> server
-                        .computeWorker("apply")
+                job -> server.computeWorker("apply")
                         .call(
                                 () -> {
                                     job.run();

@@ -84,11 +84,19 @@ final class StageTimes {
                 case ACCEPTED -> "matching's receipt";
                 default -> "a result";
             };
-            tell(story, first, find(oms, Streams.reports(omsGroup), report.getKey()), cause + ", for report ID " + report.getKey());
+            tell(
+                    story,
+                    first,
+                    find(oms, Streams.reports(omsGroup), report.getKey()),
+                    cause + ", for report ID " + report.getKey());
         }
         for (Message message : published) {
             for (int bus = 1; bus <= scene.cluster().config().groups("bus"); bus++) {
-                tell(story, first, find("bus-" + bus, message.stream, message.id), message.stream + " ID " + message.id);
+                tell(
+                        story,
+                        first,
+                        find("bus-" + bus, message.stream, message.id),
+                        message.stream + " ID " + message.id);
             }
         }
         if (orderId != 0 || !reports.isEmpty()) {

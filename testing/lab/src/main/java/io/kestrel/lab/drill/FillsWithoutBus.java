@@ -3,6 +3,7 @@ package io.kestrel.lab.drill;
 import io.kestrel.lab.bench.Trial;
 import io.kestrel.lab.check.Stage;
 import io.kestrel.lab.check.Waits;
+import io.kestrel.lab.tape.Workload;
 import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +23,8 @@ final class FillsWithoutBus implements Drill {
     @Override
     public void plan(DrillPlan plan) {
         plan.rate = plan.settings.rateOr(Outage.EXCHANGE_RATE);
+        // A book that grows would fill its table in a long run, with or without the bus.
+        plan.mix = Workload.Mix.STEADY;
         int seconds = plan.settings.scaled(30);
         plan.seconds = seconds + 20;
         lengthUs = seconds * 1_000_000L;

@@ -17,9 +17,10 @@ import java.util.stream.IntStream;
 final class LargeState implements Drill {
     private static final int RATE = 100_000;
     private static final int MOVEMENTS_AT_ONCE = 10_000;
-    private static final Duration REST = Duration.ofSeconds(5);
+    private static final int REST_SECONDS = 5;
 
     private final String group;
+    private Duration rest = Duration.ZERO;
     private int firstIdleAccount;
     private int idleAccounts;
     private int restingOrders;
@@ -40,6 +41,7 @@ final class LargeState implements Drill {
         idleAccounts = plan.settings.scaled(1_000_000);
         restingOrders = plan.settings.scaled(2_000_000);
         placingSeconds = 1 + restingOrders / (3 * plan.rate);
+        rest = Duration.ofSeconds(Math.min(REST_SECONDS, plan.settings.scaled(REST_SECONDS)));
         plan.resting = restingOrders;
         plan.restingSeconds = placingSeconds;
         plan.seconds = placingSeconds + 80 + plan.settings.scaled(10);
@@ -77,13 +79,13 @@ final class LargeState implements Drill {
 
     private void takeSnapshot(Rig rig) throws IOException {
         quietUs = rig.scene().tapeUs();
-        rig.idle(REST);
+        rig.idle(rest);
         String leader = rig.look.leader(group);
         long terms = rig.look.terms();
         snapshotStartUs = rig.scene().tapeUs();
         new Maintenance(rig.cluster, progress -> {}).snapshot(leader);
         snapshotEndUs = rig.scene().tapeUs();
-        rig.idle(REST);
+        rig.idle(rest);
         rig.evidence.requireIfTimed(rig.look.terms() == terms, "the leader's snapshot caused no election");
     }
 
@@ -158,7 +160,7 @@ final class LargeState implements Drill {
         for (String member : rig.look.members(group)) {
             rig.look.awaitCaughtUp(member);
         }
-        rig.idle(REST);
+        rig.idle(rest);
     }
 
     private static void report(Rig rig, String what, long startUs) {

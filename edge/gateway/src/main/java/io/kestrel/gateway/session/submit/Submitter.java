@@ -226,8 +226,8 @@ public final class Submitter implements GroupLink.Listener {
         long waitedNs = unconfirmed.waitNs(nowNs);
         unconfirmed.confirm(bytes, nowNs);
         if (waitedNs >= LOGGED_WAIT_NS && unconfirmed.waitNs(nowNs) == 0) {
-            platform.log("requests stalled: the group of " + link.roll().get(0).name() + " took "
-                    + waitedNs / 1_000_000 + " ms to confirm a batch");
+            platform.log("requests stalled: the group of " + link.roll().get(0).name() + " took " + waitedNs / 1_000_000
+                    + " ms to confirm a batch");
         }
     }
 
