@@ -35,15 +35,20 @@ public final class Chain {
         return id;
     }
 
+    /** Empty while only the ID is known. */
+    public Optional<Position> position() {
+        return checksumKnown ? Optional.of(new Position(id, checksum)) : Optional.empty();
+    }
+
     /** Moves past the block, or stays and returns why it does not follow. */
     public Optional<KestrelException> advance(String stream, Block block) {
         Position after = block.after();
         if (after.id() != id) {
-            return Optional.of(
-                    new KestrelException(stream + " is broken: ID " + (after.id() + 1) + " arrived after ID " + id));
+            return Optional.of(new BrokenStreamException(
+                    stream + " is broken: ID " + (after.id() + 1) + " arrived after ID " + id));
         }
         if (checksumKnown && after.checksum() != checksum) {
-            return Optional.of(new KestrelException(String.format(
+            return Optional.of(new BrokenStreamException(String.format(
                     "%s differs from what was read before: its checksum at ID %d is %08x, not %08x",
                     stream, id, after.checksum(), checksum)));
         }

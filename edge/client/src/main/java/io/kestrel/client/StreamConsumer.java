@@ -43,7 +43,12 @@ public final class StreamConsumer implements AutoCloseable {
      * new; with a read key, an operator must have.
      */
     public static StreamConsumer open(Bus bus, String stream, String name) {
-        BusCall.Cursors cursors = bus.register(stream, name, TIMEOUT);
+        return open(bus, stream, name, TIMEOUT);
+    }
+
+    /** The same, waiting for the bus only so long. */
+    public static StreamConsumer open(Bus bus, String stream, String name, Duration timeout) {
+        BusCall.Cursors cursors = bus.register(stream, name, timeout);
         long committedId = cursors.consumers().stream()
                 .filter(cursor -> cursor.consumer().equals(name))
                 .findFirst()
@@ -56,21 +61,42 @@ public final class StreamConsumer implements AutoCloseable {
 
     /** The same, but reads after a position that was stored together with its effects. */
     public static StreamConsumer resume(Bus bus, String stream, String name, Position after) {
-        long registration = bus.register(stream, name, TIMEOUT).registrationOf(name);
-        return new StreamConsumer(bus, stream, name, registration, Chain.after(after), after);
+        return resume(bus, stream, name, Chain.after(after), TIMEOUT);
+    }
+
+    /** The same for a place whose checksum may be unknown, waiting for the bus only so long. */
+    public static StreamConsumer resume(Bus bus, String stream, String name, Chain from, Duration timeout) {
+        long registration = bus.register(stream, name, timeout).registrationOf(name);
+        return new StreamConsumer(
+                bus, stream, name, registration, from, from.position().orElse(Position.START));
+    }
+
+    /** The ID after which it began to read. */
+    public long openedId() {
+        return openedId;
+    }
+
+    /** See {@link BusCall.Cursors#registrationOf}. */
+    public long registration() {
+        return registration;
     }
 
     /**
      * The messages that have come, up to about 100,000, or none if none came in time. Fails as {@link StreamReader#poll}
      * does, once all that came before the failure has been returned.
      */
-    public synchronized List<Message> poll(Duration wait) {
+    public List<Message> poll(Duration wait) {
+        return poll(wait, MESSAGES_PER_POLL);
+    }
+
+    /** The same, but it takes no further block once it has {@code enough} messages. */
+    public synchronized List<Message> poll(Duration wait, int enough) {
         List<Message> messages = new ArrayList<>();
         Block block = reader.poll(wait);
         while (block != null) {
             read = block.last();
             messages.addAll(Message.allOf(block));
-            block = messages.size() < MESSAGES_PER_POLL ? queuedBlock() : null;
+            block = messages.size() < enough ? queuedBlock() : null;
         }
         return messages;
     }

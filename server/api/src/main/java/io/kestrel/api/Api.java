@@ -24,6 +24,7 @@ public final class Api {
 
     private final Cluster cluster;
     private final Key reader;
+    private final int callsASecond;
     private final MarketFollower follower;
     private final ApiPort port;
     private volatile Backend backend;
@@ -32,11 +33,12 @@ public final class Api {
     public Api(Cluster cluster, NodeConfig node, Key reader, KeyCheck keys, Consumer<String> log) throws IOException {
         this.cluster = cluster;
         this.reader = reader;
-        backend = new Backend(cluster.actingWith(reader));
+        NodeConfig.Api settings = node.api().orElseThrow();
+        callsASecond = settings.callsASecond();
+        backend = new Backend(cluster.actingWith(reader), callsASecond);
         var history = new MarketHistory(node.dataDir());
         follower = new MarketFollower(history, () -> backend.undone());
-        NodeConfig.Api settings = node.api().orElseThrow();
-        var desk = new Desk(routes(() -> backend, history, follower), keys, settings.callsASecond(), log);
+        var desk = new Desk(routes(() -> backend, history, follower), keys, callsASecond, log);
         port = new ApiPort(
                 node.listening(settings.port()),
                 cluster.config().usesTls() ? Https.serving(cluster.secrets().certificates(), node) : null,
@@ -55,6 +57,7 @@ public final class Api {
                         new MarketCalls(backend, history, follower).routes(),
                         new AccountCalls(backend).routes(),
                         new OrderCalls(backend).routes(),
+                        new StreamCalls(backend).routes(),
                         new AdminCalls(backend).routes())
                 .flatMap(List::stream)
                 .toList();
@@ -64,7 +67,7 @@ public final class Api {
     public void onGrowth() {
         Backend old = backend;
         try {
-            backend = new Backend(cluster.actingWith(reader));
+            backend = new Backend(cluster.actingWith(reader), callsASecond);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -74,6 +77,7 @@ public final class Api {
     /** Takes in new trades, and rests if that was all of them. Call it over and over, on a thread that may block. */
     public void follow() {
         Backend now = backend;
+        now.consumers.closeIdle();
         if (!follower.step(now::provedRecord, now.venue.groups().size(), now::unreadGroups)) {
             LockSupport.parkNanos(FOLLOW_NS);
         }

@@ -199,11 +199,11 @@ final class ApiPort implements AutoCloseable {
             WebServer.drop(context.channel());
         }
 
-        private void send(ChannelHandlerContext context, FullHttpResponse response, boolean keep) {
+        private ChannelFuture send(ChannelHandlerContext context, FullHttpResponse response, boolean keep) {
             response.headers()
                     .set(HttpHeaderNames.CONNECTION, keep ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
             awaitCaller(context);
-            context.writeAndFlush(response).addListener(written -> {
+            return context.writeAndFlush(response).addListener(written -> {
                 if (keep && written.isSuccess()) {
                     // Later, or a run of refused requests would nest.
                     context.executor().execute(() -> {

@@ -21,6 +21,8 @@ record ApiRoute(String method, String path, Access access, Set<String> fields, A
         ACCOUNT,
         /** Only an account's trade key. */
         TRADE,
+        /** Only a read key, for the consumer of its name. The key has a share for each path and {@link Lane}, and threads of its own. */
+        CONSUMER,
         ADMIN
     }
 
@@ -62,6 +64,10 @@ record ApiRoute(String method, String path, Access access, Set<String> fields, A
     }
 
     static ApiRoute post(String path, Handler handler, String... fields) {
-        return new ApiRoute("POST", path, Access.ADMIN, Set.of(fields), handler, (caller, given) -> Lane.COMMON);
+        return post(path, Access.ADMIN, handler, fields);
+    }
+
+    static ApiRoute post(String path, Access access, Handler handler, String... fields) {
+        return new ApiRoute("POST", path, access, Set.of(fields), handler, (caller, given) -> Lane.COMMON);
     }
 }

@@ -46,6 +46,7 @@ final class Backend {
     final Venue venue;
     final Recent<Catalogue> catalogue;
     final Symbols symbols;
+    final ConsumerSessions consumers;
 
     /** Orders have links of their own, so that none waits behind other callers' queries. */
     private final Cluster forOrders;
@@ -61,10 +62,10 @@ final class Backend {
     /** A ledger lets one key have 16 calls waiting. */
     private final Semaphore ledgerCalls = new Semaphore(12, true);
 
-    /** As of the latest {@link #undone}. This host's file may be from before a restore. */
+    /** As of the latest {@link #undone} or {@link #learnGeneration}. This host's file may be from before a restore. */
     private volatile int venuesGeneration;
 
-    Backend(Cluster cluster) throws IOException {
+    Backend(Cluster cluster, int callsASecond) throws IOException {
         this.cluster = cluster;
         ledgers = Ledgers.all(cluster.config()).stream()
                 .map(ledger -> new LedgerClient(cluster.node(ledger.name())))
@@ -78,6 +79,10 @@ final class Backend {
                         record(), List.copyOf(ledgers()), venue.groups().size()));
         venue.groups().forEach(group -> revocations.put(group, new RevocationCheck(group)));
         symbols = new Symbols(catalogue);
+        consumers = new ConsumerSessions(
+                ConsumerSessions.roomIn(Runtime.getRuntime().maxMemory()),
+                (key, stream) -> new ConsumerSession(ConsumerBus.open(cluster, key, stream), stream, key, callsASecond),
+                System::nanoTime);
         forOrders = cluster.reopen();
         orderLinks = allGroups().stream()
                 .map(group -> new OrderLink(
@@ -87,6 +92,7 @@ final class Backend {
     }
 
     void close() {
+        consumers.close();
         cluster.close();
         forOrders.close();
     }
@@ -174,6 +180,17 @@ final class Backend {
                 .or(() -> pastListings.get().find(generation, number))
                 .orElseThrow(() -> new KestrelException("no ledger that answers has the listing of instrument " + number
                         + " in generation " + generation + ", which a restore has given up"));
+    }
+
+    /** The same, under the symbol with which it traded. */
+    Instrument tradedIn(int generation, int number) {
+        Catalogue today = catalogueWith(Stream.of(number));
+        Instrument instrument = instrumentIn(generation, number, today);
+        return instrument.withSymbol(today.tradedAs(instrument));
+    }
+
+    void learnGeneration() {
+        venuesGeneration = Generations.of(venue.groups().get(0).venue().lastReportId());
     }
 
     /** For one thread. */

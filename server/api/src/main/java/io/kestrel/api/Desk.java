@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -38,6 +40,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a request's route, checks its key and its caller's share, and has a worker answer it. Call it on the connection's thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // The port closes a connection that it cannot write to.
 final class Desk implements AutoCloseable {
     private static final int WORKERS = 12;
     private static final int MOST_WAITING = 256;
@@ -67,7 +70,16 @@ final class Desk implements AutoCloseable {
             Optional<ApiRoute> route,
             String address,
             Executor thread,
-            Consumer<FullHttpResponse> done) {}
+            Sender done) {}
+
+    /** The future ends when the caller has taken the response, or has gone. */
+    @FunctionalInterface
+    interface Sender {
+        Future<?> send(FullHttpResponse response);
+    }
+
+    /** Whose share a consumer's call counts against. */
+    private record ConsumersLane(Identity key, String path, String lane) {}
 
     Desk(List<ApiRoute> routes, KeyCheck keys, int callsASecond, Consumer<String> log) {
         this.routes = routes.stream().collect(Collectors.groupingBy(ApiRoute::path));
@@ -78,14 +90,14 @@ final class Desk implements AutoCloseable {
     }
 
     /** Gives the response to {@code sender}, on {@code thread}, which is the one that calls this. */
-    void take(FullHttpRequest request, String address, Executor thread, Consumer<FullHttpResponse> sender) {
+    void take(FullHttpRequest request, String address, Executor thread, Sender sender) {
         QueryStringDecoder uri = RequestHead.target(request);
         List<ApiRoute> there = routesAt(uri.rawPath());
         Optional<ApiRoute> route = routeFor(CrossOrigin.methodOf(request), there);
-        Consumer<FullHttpResponse> done = response -> sender.accept(withHeadersOf(there, route, response));
+        Sender done = response -> sender.send(withHeadersOf(there, route, response));
         if (CrossOrigin.isPreflight(request)) {
             // It has no key, and behind a proxy all pages would have one share.
-            done.accept(isForPages(there, route) ? CrossOrigin.permission() : error(403, "no page may make this call"));
+            done.send(isForPages(there, route) ? CrossOrigin.permission() : error(403, "no page may make this call"));
             return;
         }
         var call = new Call(request, uri, there, route, address, thread, done);
@@ -126,7 +138,7 @@ final class Desk implements AutoCloseable {
         Identity caller = key == null ? null : key.identity();
         CallerLimits.Share share = null;
         try {
-            share = limits.admit(caller == null ? call.address : caller, System.nanoTime());
+            share = limits.admit(key == null ? call.address : payerOf(key, call), System.nanoTime());
             ApiRoute route = call.route.orElseThrow(() -> call.there.isEmpty()
                     ? new Refusal(404, "no such path; see /v1/openapi.json")
                     : new Refusal(405, "this path takes " + methodsOf(call.there)));
@@ -135,16 +147,44 @@ final class Desk implements AutoCloseable {
             var unused = start(route, key, call)
                     .whenCompleteAsync(
                             (response, never) -> {
-                                limits.onDone(taken);
-                                call.done.accept(response);
+                                if (route.access() == ApiRoute.Access.CONSUMER) {
+                                    // Its pages are too large to let a key leave one unread on every connection.
+                                    call.done.send(response).addListener(written -> limits.onDone(taken));
+                                } else {
+                                    limits.onDone(taken);
+                                    call.done.send(response);
+                                }
                             },
                             call.thread);
         } catch (RuntimeException e) {
             if (share != null) {
                 limits.onDone(share);
             }
-            call.done.accept(failure(e));
+            call.done.send(failure(e));
         }
+    }
+
+    /** A consumer waits on all its streams at once, so it has a share for each. */
+    private static Object payerOf(Key key, Call call) {
+        ApiRoute route = call.route.orElse(null);
+        if (route == null
+                || route.access() != ApiRoute.Access.CONSUMER
+                || key.identity().scope() != Scope.READ) {
+            return key.identity();
+        }
+        try {
+            return new ConsumersLane(key.identity(), route.path(), route.lane().of(key, fieldsOf(route, call)));
+        } catch (Refusal | IllegalArgumentException refusedAgainLater) {
+            return key.identity();
+        }
+    }
+
+    private static CallFields fieldsOf(ApiRoute route, Call call) {
+        CallFields fields = route.method().equals("POST")
+                ? CallFields.ofJson(ByteBufUtil.getBytes(call.request.content()))
+                : CallFields.ofQuery(call.uri.parameters());
+        fields.requireOnly(route.fields());
+        return fields;
     }
 
     @Override
@@ -207,6 +247,9 @@ final class Desk implements AutoCloseable {
         if (access == ApiRoute.Access.TRADE && caller.scope() != Scope.TRADE) {
             throw new Refusal(403, "this needs the account's trade key");
         }
+        if (access == ApiRoute.Access.CONSUMER && caller.scope() != Scope.READ) {
+            throw new Refusal(403, "this needs a read key issued to the consumer's name");
+        }
         // That one cannot be revoked.
         boolean admin = caller.scope() == Scope.ADMIN && caller.isOutside();
         if (!admin && access == ApiRoute.Access.ADMIN) {
@@ -222,18 +265,16 @@ final class Desk implements AutoCloseable {
 
     /** Throws what is wrong with the call itself. What it returns does not fail. */
     private CompletableFuture<FullHttpResponse> start(ApiRoute route, @Nullable Key caller, Call call) {
-        boolean posts = route.method().equals("POST");
-        if (posts && !call.uri.rawQuery().isEmpty()) {
+        if (route.method().equals("POST") && !call.uri.rawQuery().isEmpty()) {
             throw new Refusal(400, "this call takes a JSON body, and no query");
         }
-        byte[] body = ByteBufUtil.getBytes(call.request.content());
         CompletableFuture<JsonNode> answer;
         if (route.handler() instanceof ApiRoute.OrderHandler orders) {
             var threads = new ApiRoute.Threads(call.thread, lane -> workersOf(route, lane));
-            answer = orders.answer(requireNonNull(caller), CallFields.textOf(body), threads);
+            String body = CallFields.textOf(ByteBufUtil.getBytes(call.request.content()));
+            answer = orders.answer(requireNonNull(caller), body, threads);
         } else {
-            CallFields fields = posts ? CallFields.ofJson(body) : CallFields.ofQuery(call.uri.parameters());
-            fields.requireOnly(route.fields());
+            CallFields fields = fieldsOf(route, call);
             answer = new CompletableFuture<>();
             workersOf(route, route.lane().of(caller, fields)).execute(() -> {
                 try {
@@ -254,9 +295,14 @@ final class Desk implements AutoCloseable {
 
     /** Orders that come together all wait for the same news, and then take no time, so there is room for every connection's. */
     private static ThreadPoolExecutor newWorkers(ApiRoute.Access access) {
+        var threads = new DefaultThreadFactory("api", true);
+        if (access == ApiRoute.Access.CONSUMER) {
+            // Each call may wait long for messages, and the shares bound how many there are.
+            return new ThreadPoolExecutor(
+                    0, MOST_WAITING, 1, TimeUnit.MINUTES, new SynchronousQueue<Runnable>(), threads);
+        }
         var waiting = new ArrayBlockingQueue<Runnable>(
                 access == ApiRoute.Access.TRADE ? ApiPort.MOST_CONNECTIONS : MOST_WAITING);
-        var threads = new DefaultThreadFactory("api", true);
         return new ThreadPoolExecutor(WORKERS, WORKERS, 0, TimeUnit.SECONDS, waiting, threads);
     }
 

@@ -15,6 +15,7 @@ import io.kestrel.platform.real.Keys;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
@@ -38,6 +39,8 @@ class ApiPortTest {
                     ApiRoute.get("/open", ApiRoute.Access.ANYONE, ApiPortTest::echo, "n"),
                     ApiRoute.get("/own", ApiRoute.Access.ACCOUNT, ApiPortTest::echo, "n"),
                     ApiRoute.post("/admin", ApiPortTest::echo, "n"),
+                    ApiRoute.get("/page", ApiRoute.Access.CONSUMER, this::page, "n")
+                            .in((caller, fields) -> fields.text("n")),
                     ApiRoute.get("/away", ApiRoute.Access.ACCOUNT, (caller, fields) -> {
                         throw new KestrelException("oms-1-a at 10.0.0.1 is away");
                     }),
@@ -82,6 +85,11 @@ class ApiPortTest {
             GET /open?n=-1    |         |                 | 400 | from 0 to 999
             GET /open?n=%zz   |         |                 | 400 | hex
             GET /open         |         |                 | 400 | 'n' is missing
+            GET /page?n=1     | READ    |                 | 200 | "1"
+            GET /page         | READ    |                 | 400 | 'n' is missing
+            GET /page?n=%zz   | READ    |                 | 400 | hex
+            GET /page?n=1     | ADMIN   |                 | 403 | read key
+            GET /page?n=1     | TRADE   |                 | 403 | read key
             GET /none         |         |                 | 404 | no such path
             GET /away         | READ    |                 | 503 | oms-1-a
             GET /away         | TRADE   |                 | 503 | cannot answer that just now
@@ -201,6 +209,35 @@ class ApiPortTest {
                 .startsWith("HTTP/1.1 429")
                 .contains("retry-after: 1", "access-control-allow-origin: *");
         assertThat(exchange(request("GET /open?n=1", key, "", "close"))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void aConsumerThatLeavesItsPagesUnreadGetsNoMoreOfThatStream() throws Exception {
+        String key = Keys.format(keys.issue(new Identity(Scope.READ, "risk", 1)));
+        List<Socket> unread = new ArrayList<>();
+        try {
+            for (int i = 0; i < CallerLimits.CALLS_AT_ONCE; i++) {
+                var socket = new Socket(InetAddress.getLoopbackAddress(), port.number());
+                unread.add(socket);
+                socket.getOutputStream()
+                        .write(request("GET /page?n=0", key, "", "close").getBytes(US_ASCII));
+                assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+            }
+
+            assertThat(exchange(request("GET /page?n=0", key, "", "close")).substring(0, 12))
+                    .isEqualTo("HTTP/1.1 429");
+            assertThat(exchange(request("GET /page?n=1", key, "", "close"))).startsWith("HTTP/1.1 200");
+            assertThat(exchange(request("GET /own?n=1", key, "", "close"))).startsWith("HTTP/1.1 200");
+        } finally {
+            for (Socket socket : unread) {
+                socket.close();
+            }
+        }
+    }
+
+    /** Page 0 is more than the sockets' buffers hold. */
+    private JsonNode page(@Nullable Key caller, CallFields fields) {
+        return fields.text("n").equals("0") ? new TextNode("x".repeat(16 << 20)) : echo(caller, fields);
     }
 
     @Test

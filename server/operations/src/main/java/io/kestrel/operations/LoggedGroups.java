@@ -33,7 +33,11 @@ public final class LoggedGroups {
 
     /** Fails if the file lacks a group, or if no order-management group answers. */
     public void requireInFile() {
-        require(Waiting.forResult(lacking(TIMEOUT)));
+        requireInFile(TIMEOUT);
+    }
+
+    public void requireInFile(Duration timeout) {
+        require(Waiting.forResult(lacking(timeout)));
     }
 
     /** Says which order-management groups the file lacks, or nothing. Fails if none answers. */

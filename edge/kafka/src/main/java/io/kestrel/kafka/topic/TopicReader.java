@@ -1,5 +1,6 @@
 package io.kestrel.kafka.topic;
 
+import io.kestrel.client.BrokenStreamException;
 import io.kestrel.client.Chain;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RangeUnavailableException;
@@ -237,7 +238,7 @@ public final class TopicReader implements AutoCloseable {
             if (probe.last(partition, next.offset()).isPresent()
                     || series.trimmed().id() < next.after().id()
                     || probe.isMisplaced(partition, next.offset())) {
-                throw new KestrelException(partition.topic() + " lacks IDs " + (chain.lastId() + 1) + " to "
+                throw new BrokenStreamException(partition.topic() + " lacks IDs " + (chain.lastId() + 1) + " to "
                         + next.after().id());
             }
             throw new RangeUnavailableException(

@@ -18,6 +18,9 @@ import org.HdrHistogram.Histogram;
 
 /** Sends orders on a fixed schedule through one gateway or API, and times each from when it was due until it is accepted. */
 public final class AccessBenchmark {
+    /** Those that {@link #readTrades} takes. */
+    public static final int READING_ACCOUNTS = 2;
+
     private static final long DRAIN_SECONDS = 120;
 
     /** Well within what an API allows one key. */
@@ -87,6 +90,12 @@ public final class AccessBenchmark {
                 wire.close();
             }
         }
+    }
+
+    /** Makes this many trades between two more accounts, and returns how many of them one consumer reads a second over HTTP. */
+    public double readTrades(int trades) throws IOException, InterruptedException {
+        usedAccounts += READING_ACCOUNTS;
+        return new HttpConsumption(cluster, apiPort()).run(usedAccounts - 1, usedAccounts, trades);
     }
 
     private long dueNs(long index, int rate) {

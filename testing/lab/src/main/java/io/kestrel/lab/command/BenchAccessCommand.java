@@ -45,18 +45,28 @@ final class BenchAccessCommand implements Callable<Integer> {
                     "All to one gateway. HTTP has at least one for each 20 orders a second. Default: ${DEFAULT-VALUE}.")
     private int connections = 8;
 
+    @Option(
+            names = "--trades",
+            paramLabel = "N",
+            description = "Last, time a consumer that reads so many over HTTP. Default: ${DEFAULT-VALUE}.")
+    private int trades = 1_000_000;
+
     @Mixin
     private ScratchOptions cluster;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (seconds < 1 || warmUp < 0 || connections < 1 || rates.stream().anyMatch(rate -> rate < 1)) {
+        if (seconds < 1
+                || warmUp < 0
+                || trades < 0
+                || connections < 1
+                || rates.stream().anyMatch(rate -> rate < 1)) {
             throw new IllegalArgumentException(
-                    "--rates, --seconds and --connections must be at least 1, and --warm-up at least 0");
+                    "--rates, --seconds and --connections must be at least 1, and --warm-up and --trades at least 0");
         }
         int accounts = rates.stream()
                 .flatMap(rate -> interfaces.stream().map(way -> AccessBenchmark.connectionsFor(way, rate, connections)))
-                .reduce(0, Integer::sum);
+                .reduce(AccessBenchmark.READING_ACCOUNTS, Integer::sum);
         try (ScratchCluster scratch = cluster.create(accounts)) {
             scratch.cluster().up();
             AccessBenchmark benchmark = new AccessBenchmark(scratch.cluster(), connections);
@@ -73,6 +83,10 @@ final class BenchAccessCommand implements Callable<Integer> {
                             waits.getValueAtPercentile(99) / 1e3,
                             waits.getMaxValue() / 1e3);
                 }
+            }
+            if (trades > 0) {
+                System.out.printf(
+                        Locale.ROOT, "a consumer over http read %.0f trades/s%n", benchmark.readTrades(trades));
             }
         }
         return 0;
