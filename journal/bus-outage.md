@@ -101,7 +101,13 @@ Seed 2529 kept results waiting for over a second. Order management's link for re
 connection, but this link would have noticed only after 3 s of silence. We first suspected a queued excerpt of the old leader.
 
 The first fix dialled anew, once, when the receipts' fence showed a later term than the link had heard of. Seed 3747 spent that one try in a partition, and it did nothing for a dead connection to a leader that stays.
-So this link now gives a connection 0.4 s while it has no leader in sight and the bus is known to be late. Other links keep their 3 s, since theirs carry calls that a redial would lose, and may run between distant sites.
+So this link now gives a connection 0.4 s while it has no leader in sight. Other links keep their 3 s, since theirs carry calls that a redial would lose, and may run between distant sites.
 
-**Left (outage-1).** If the connection dies before the bus is late, nobody learns that it is, and fills can wait those 3 s. Seed 3747 showed that under the first fix; no seed of the suite reaches it now, and it has no test. Giving 0.4 s at all times
-passed both seeds, but shifted the timing of `SlowLinksTest` into a needless handover. Probing a leader even while it is heard cured that, and then a request in `SharesTest` was refused where it should still have been held back. That was not diagnosed, so both are reverted.
+**outage-1.** For a while it did so only when the bus was known to be late. But only this link can learn that, so a connection that died first still kept fills waiting for 3 s. The condition was there because two tests had failed without it:
+
+- `SlowLinksTest` met a needless handover. That was a real bug: a frame put off the next probe, so a distant leader fell silent a round trip after each spell of traffic. A leader is now probed even while it is heard.
+- `SharesTest` then had a request refused as `overloaded` that it expected to be held back. We suspected that it had been shed wrongly, and it had not. Full disks refuse everything until the room for refusals is used up, and only then hold requests back.
+  The test gave a greedy trader 17 s to use that room, which takes about 22,800 refusals. But gateways slow a trader to 1,000 refusals a second after its first 5,000, which makes 17.8 s. It had been quicker only by luck, when large rounds ran up a debt of which all beyond 2 s is forgiven.
+  Replayed at 226918ea, the bystander's order came at 18.22 s and the room ran out at 18.48 s. On later code it ran out at 10.97 s. The test now waits for the leader to say so.
+
+The condition is gone. `BusOutageTest` silences the connection and then freezes the bus.

@@ -10,8 +10,10 @@ import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.fault.BusOutage;
 import io.kestrel.simulator.world.SimDisk;
 import io.kestrel.simulator.world.SimHost;
+import io.kestrel.simulator.world.SimLink;
 import io.kestrel.simulator.world.World;
 import io.kestrel.stream.Positions;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +51,29 @@ class BusOutageTest {
         scenario.forgetHistory();
         scenario.trade(2_000);
         assertThat(scenario.sentBy(matching)).noneMatch(NodeMessage.Picked.class::isInstance);
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aConnectionToMatchingThatDiedBeforeTheBusDelaysNoFillForLong() {
+        Scenario scenario = new Scenario(3);
+        SimReplica oms = scenario.awaitLeader("oms-1");
+        List<SimLink> asking = new ArrayList<>();
+        scenario.exchange.wiretap().listen((link, message) -> {
+            if (message instanceof NodeMessage.GetEnd && link.local().equals(oms.host())) {
+                asking.add(link);
+            }
+        });
+        scenario.trade(100);
+        scenario.waitSeconds(1);
+
+        asking.get(asking.size() - 1).silence();
+        scenario.group("bus-1").hosts().forEach(SimHost::pause);
+        scenario.trade(100);
+
+        assertThat(scenario.exchange.hasSettledEveryResult()).isFalse();
+        assertThat(scenario.world.runUntil(scenario.exchange::hasSettledEveryResult, World.SECONDS))
+                .isTrue();
         scenario.healAndAudit();
     }
 

@@ -36,7 +36,6 @@ public final class MatchingSource implements GroupLink.Listener {
     private long subscriptions;
     private long endId;
     private long deliveredId;
-    private boolean wanted;
 
     public MatchingSource(
             Function<GroupLink.Listener, GroupLink> dial,
@@ -72,7 +71,6 @@ public final class MatchingSource implements GroupLink.Listener {
 
     /** Does nothing while it is reading, or while matching has no leader. */
     void readAfter(long id, Sink sink) {
-        wanted = true;
         if (feed == null && link != null && link.hasLeader()) {
             feed = new Feed(++subscriptions, sink);
             send(new NodeMessage.SubscribeFor(feed.number, stream, id, omsGroup));
@@ -80,7 +78,6 @@ public final class MatchingSource implements GroupLink.Listener {
     }
 
     void release() {
-        wanted = false;
         if (feed != null) {
             send(new NodeMessage.Unsubscribe(feed.number));
         }
@@ -106,9 +103,10 @@ public final class MatchingSource implements GroupLink.Listener {
         return false;
     }
 
+    /** Only this link can tell that the bus is late, so it cannot wait until then. It carries no call that a redial would lose. */
     @Override
     public boolean redialsSoon() {
-        return wanted;
+        return true;
     }
 
     @Override

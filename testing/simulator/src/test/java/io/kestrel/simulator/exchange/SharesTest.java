@@ -185,8 +185,13 @@ class SharesTest {
         floor.await("the order rests", () -> bystander.answers.size() == 1);
         floor.exchange.group("oms-1").hosts().forEach(host -> host.disk().setNearlyFull(true));
         floor.world.runFor(World.SECONDS);
+        List<String> events = new ArrayList<>();
+        floor.world.trace().onEvent((host, event) -> events.add(event));
         Greedy greedy = new Greedy(floor.exchange, Greed.ORDERS, GREEDY, 20);
         floor.world.runFor(17 * World.SECONDS);
+        floor.await(
+                "the greedy trader, who is slowed, has used up the room for refusals",
+                () -> events.stream().anyMatch(event -> event.contains("no room for more refusals")));
         greedy.leave();
         bystander.order(1, true, IOC);
         floor.world.runFor(7 * World.SECONDS);
