@@ -1,0 +1,103 @@
+"""What the client sends and repeats, against servers that answer from a script."""
+
+import json
+import pickle
+import threading
+import unittest
+from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from itertools import islice
+
+from kestrel_client import Consumer, KestrelError, RefusedError, Trader, new_id
+
+Answer = tuple[int, object]
+LOST: Answer = (0, None)
+DONE: Answer = (200, {})
+
+
+def failure(status: int, code: str, *, final: bool = False) -> Answer:
+    return status, {"error": "the cause", "code": code, "final": final}
+
+
+class CallsTest(unittest.TestCase):
+    def serve(self, *script: Answer) -> tuple[str, list[str]]:
+        """Returns the URL, and the bodies or paths of the calls. The last answer is repeated."""
+        calls: list[str] = []
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                status, answer = script[min(len(calls), len(script) - 1)]
+                calls.append(self.rfile.read(int(self.headers.get("Content-Length", 0))).decode() or self.path)
+                if status:
+                    self.send_response_only(status)
+                    self.end_headers()
+                    self.wfile.write(json.dumps(answer).encode())
+
+            do_GET = do_POST
+
+        server = HTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return f"http://127.0.0.1:{server.server_port}/v1/", calls
+
+    def test_an_order_goes_from_node_to_node_unchanged(self) -> None:
+        first, firsts = self.serve(LOST, (502, "a proxy's page"))
+        second, seconds = self.serve(failure(503, "pending"), failure(429, "too_many_calls"), DONE)
+
+        order = Trader([first, second], "key").place("ETH", "buy", price=Decimal("1E+3"), quantity=Decimal("1E-7"))
+
+        self.assertEqual((len(firsts), len(seconds)), (2, 3))
+        sent = {"symbol": "ETH", "side": "buy", "quantity": "0.0000001", "price": "1000", "client_order_id": str(order)}
+        self.assertEqual([json.loads(body) for body in firsts + seconds], [sent] * 5)
+
+    def test_only_a_final_answer_is_a_refusal(self) -> None:
+        for answer, refused in [
+            (failure(409, "insufficient_funds", final=True), True),
+            (failure(410, "too_old"), False),
+            (failure(403, "held_by_broker"), False),
+            ((404, "a proxy's page"), False),
+        ]:
+            with self.subTest(answer), self.assertRaises(KestrelError) as raised:
+                url, calls = self.serve(LOST, answer)
+                request = new_id()
+                Trader(url, "key").cancel_all(client_order_id=request)
+            self.assertEqual(isinstance(raised.exception, RefusedError), refused)
+            self.assertEqual(pickle.loads(pickle.dumps(raised.exception)).client_order_id, request)
+            self.assertEqual(len(calls), 2)
+
+    def test_an_outcome_that_stays_unknown_names_its_request(self) -> None:
+        url, calls = self.serve(failure(503, "unknown"))
+
+        with self.assertRaisesRegex(KestrelError, "unknown: the cause") as raised:
+            Trader(url, "key", patience=0).cancel(new_id())
+
+        self.assertNotIsInstance(raised.exception, RefusedError)
+        self.assertEqual(json.loads(calls[0])["client_order_id"], str(raised.exception.client_order_id))
+
+    def test_a_float_is_not_sent(self) -> None:
+        url, calls = self.serve(DONE)
+
+        with self.assertRaisesRegex(TypeError, "price"):
+            Trader(url, "key").place("ETH", "buy", price=0.1, quantity=1)  # type: ignore[arg-type]
+
+        self.assertEqual(calls, [])
+
+    def test_a_lookup_follows_a_search(self) -> None:
+        order = new_id()
+        found = {"client_order_id": str(order), "status": "filled", "filled": "2.50"}
+        url, calls = self.serve((200, {"status": "searching", "next": "17"}), (200, found))
+
+        self.assertEqual(Trader(url, "key").order(order).filled, Decimal("2.50"))
+        self.assertEqual(calls[1], f"/v1/order?client_order_id={order}&after=17")
+
+    def test_a_lost_page_is_asked_for_again_and_a_large_id_is_exact(self) -> None:
+        large = 2**60 + 1
+        missed = {"kind": "missed", "sequence": "1", "instrument": 1, "symbol": "I1", "account": 1, "request": "1"}
+        page = {"next": "b", "messages": [{"id": str(large), **missed}]}
+        url, calls = self.serve((200, {"next": "a", "messages": []}), LOST, (200, page))
+
+        pages = list(islice(Consumer(url, "key").results(2, after=0, wait=1), 2))
+
+        self.assertEqual([[result.id for result in page.messages] for page in pages], [[], [large]])
+        self.assertEqual(calls, [f"/v1/messages?stream=results-2&after={after}&wait_ms=1000" for after in "0aa"])

@@ -1,0 +1,104 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.operations.Cluster;
+import io.kestrel.platform.real.Keys;
+import io.kestrel.testkit.Checkout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The adapter in examples/ccxt, under the release of CCXT that npm installs for it. */
+class CcxtTest {
+    /** The first answer to every request is lost. */
+    private static final String LOSSY = """
+            import Kestrel from './kestrel.mjs';
+            import ccxt from 'ccxt';
+
+            const sent = new Set();
+            class Lossy extends Kestrel {
+              async fetch(url, method, headers, body) {
+                const answer = await super.fetch(url, method, headers, body);
+                if (method === 'POST' && !sent.has(body)) {
+                  sent.add(body);
+                  throw new ccxt.RequestTimeout('lost');
+                }
+                return answer;
+              }
+            }
+            const venue = new Lossy({ apiKey: process.env.KESTREL_KEY, urls: { api: process.argv[2] } });
+            const patient = { valid_ms: 60000 };
+            const failure = (call) => call.catch((error) => console.log(error.constructor.name, error.final));
+
+            const { id } = await venue.createOrder('ETH/USD', 'limit', 'buy', 0.5, 3001, patient);
+            let order;
+            do order = await venue.fetchOrder(id); while (order.status === 'open');
+            console.log(order.status, order.amount, order.filled, order.average, order.cost, order.fee.cost, order.fee.currency);
+            await venue.createOrder('ETH/USD', 'limit', 'buy', 1, 10, { postOnly: true, ...patient });
+            console.log((await venue.fetchOpenOrders()).length, (await venue.fetchBalance()).total.ETH);
+            await venue.cancelAllOrders('ETH/USD');
+            while ((await venue.fetchOpenOrders('ETH/USD')).length > 0);
+            await failure(venue.cancelOrder(id));
+            await failure(venue.createOrder('ETH/USD', 'limit', 'buy', 1000, 3000, patient));
+            await failure(venue.createOrder('ETH/USD', 'limit', 'buy', 1, 10, { triggerPrice: 5 }));
+            await failure(venue.createOrder('ETH/USD', 'market', 'buy', 1));
+            """;
+
+    @TempDir
+    Path dir;
+
+    @Test
+    @Timeout(600)
+    void stockCcxtPlacesAndCancels() throws IOException {
+        String npm = Programs.find("npm").toString();
+        Path example = Files.createDirectory(dir.resolve("example"));
+        for (String file : List.of("package.json", "package-lock.json", "kestrel.mjs", "trade.mjs")) {
+            Files.copy(Checkout.file("examples/ccxt/" + file), example.resolve(file));
+        }
+        Files.writeString(example.resolve("lossy.mjs"), LOSSY);
+        Run.of(List.of(npm, "ci", "--ignore-scripts", "--no-audit", "--prefix", example.toString()))
+                .lines();
+        try (var test = new TestCluster(dir.resolve("cluster"));
+                Cluster cluster = test.up("--replicas 1").open();
+                var seller = new TestTrader(cluster, cluster.tradeKey(2))) {
+            String url = new TestApi(test, cluster).url;
+            test.ok("add-asset --asset 10 --symbol USD --decimals 6");
+            test.ok("add-asset --asset 11 --symbol ETH --decimals 8");
+            test.ok("add-instrument --instrument 5 --symbol ETH-USD --base 11 --quote 10 --tick 0.01 --lot 0.0001");
+            test.ok("fees --maker-bps 0 --taker-bps 10");
+            test.ok("account-mode --account 1 shared");
+            test.ok("deposit --account 1 --asset 10 --amount 10000000000 --id cash");
+            test.ok("deposit --account 2 --asset 11 --amount 200000000 --id stock");
+            seller.sell(5, 300_000, 20_000);
+            String key = Keys.format(cluster.tradeKey(1));
+
+            assertThat(node(key, example.resolve("trade.mjs"), url, "ETH/USD", "1.5", "2999.99"))
+                    .containsExactly(
+                            "open: buy 1.5 ETH/USD at 2999.99",
+                            "bids: [[2999.99,1.5]]",
+                            "frozen: 4499.985",
+                            "canceled, with 0 filled");
+            assertThat(node(key, example.resolve("lossy.mjs"), url))
+                    .containsExactly(
+                            "closed 0.5 0.5 3000 1500 0.0005 ETH",
+                            "1 0.4995",
+                            "OrderNotFound true",
+                            "InsufficientFunds true",
+                            "BadRequest true",
+                            "NotSupported undefined");
+        }
+    }
+
+    private static List<String> node(String key, Path script, String... arguments) {
+        List<String> line = new ArrayList<>(
+                List.of("env", "KESTREL_KEY=" + key, Programs.find("node").toString(), script.toString()));
+        line.addAll(List.of(arguments));
+        return Run.of(line).lines();
+    }
+}
