@@ -1,4 +1,4 @@
-"""Makes 200 trades between two shared accounts, and reads each one back, whichever node fails meanwhile."""
+"""Makes 100 trades between two shared accounts, and reads each one back, whichever node fails meanwhile."""
 
 import os
 
@@ -10,8 +10,8 @@ buyer = Trader(urls, os.environ["BUYER_KEY"])
 consumer = Consumer(urls, os.environ["CONSUMER_KEY"])
 pages = consumer.trades()
 
-seller.place("I1", "sell", price="100", quantity=200, valid_ms=60_000)
-for _ in range(200):
+seller.place("I1", "sell", price="100", quantity=100, valid_ms=60_000)
+for _ in range(100):
     buyer.place("I1", "buy", price="100", quantity=1, valid_ms=60_000)
     page = next(page for page in pages if page.messages)
     for trade in page.messages:

@@ -172,8 +172,10 @@ class HttpConsumerTest {
 
             risk.expect(TRADES + "&after=" + next, "", "{'http':410,'code':'trimmed','final':true}");
             risk.expect(TRADES, "", "{'http':410,'code':'trimmed'}");
+            String pastTheGap = TRADES + "&after=" + Generations.founding(2).id();
+            HttpTrader.assertHas(messages(risk, pastTheGap).get(0), "{'symbol':'NEW'}");
             test.ok("skip-consumer --stream trades-1 risk");
-            expectOnlyTheRestoredTrade(risk, TRADES);
+            expectOnlyTheRestoredTrade(test, risk, TRADES);
         }
     }
 
@@ -189,8 +191,7 @@ class HttpConsumerTest {
             risk.expect(TRADES + "&wait_ms=20000&after=" + next, "", "{'http':409,'code':'broken','final':true}");
             // Kafka still has the trade that was undone, whose instrument's number is now another's.
             HttpTrader.assertHas(messages(risk, TRADES + "&after=2").get(0), "{'symbol':'LOST','price':'3.50'}");
-            expectOnlyTheRestoredTrade(
-                    risk, TRADES + "&after=" + Generations.founding(2).id());
+            expectOnlyTheRestoredTrade(test, risk, TRADES + "&after=" + Generations.founding(2).id());
         }
     }
 
@@ -302,12 +303,22 @@ class HttpConsumerTest {
         return page.get("next").asText();
     }
 
-    private static void expectOnlyTheRestoredTrade(HttpTrader risk, String call) throws IOException {
+    private static void expectOnlyTheRestoredTrade(TestCluster test, HttpTrader risk, String call) throws Exception {
         JsonNode page = risk.expect(call + "&wait_ms=20000", "", "{'http':200}");
         long id = Generations.founding(2).id() + 1;
         assertThat(page.get("messages")).hasSize(1);
         HttpTrader.assertHas(page.at("/messages/0"), "{'id':'" + id + "','instrument':7,'symbol':'NEW','price':'14'}");
         risk.expect("commit", "{'next':'" + page.get("next").asText() + "'}", "{'committed_id':'" + id + "'}");
+
+        // A call that waits through its key's revocation gets nothing that comes after.
+        String onward = TRADES + "&wait_ms=20000&after=" + page.get("next").asText();
+        var waiting = new FutureTask<>(() -> risk.once(onward, ""));
+        new Thread(waiting).start();
+        test.ok("revoke read risk --serial 2");
+        try (Cluster cluster = test.open()) {
+            trade(cluster, 7, 14, 1);
+        }
+        assertThat(waiting.get().path("messages")).isEmpty();
     }
 
     private static JsonNode messages(HttpTrader api, String call) throws IOException {

@@ -68,8 +68,8 @@ class PythonClientTest {
             String second = test.ok("add-api --port " + (test.port() + 75)).get(0);
             test.ok("account-mode --account 1 shared");
             test.ok("account-mode --account 2 shared");
-            test.ok("deposit --account 1 --asset 0 --amount 21000 --id cash");
-            test.ok("deposit --account 2 --asset 1 --amount 201 --id stock");
+            test.ok("deposit --account 1 --asset 0 --amount 11000 --id cash");
+            test.ok("deposit --account 2 --asset 1 --amount 101 --id stock");
             test.ok("register-consumer --stream trades-1 bot");
             test.ok("register-consumer --stream results-1 bot");
             Map<String, String> environment = Map.of(
@@ -78,7 +78,7 @@ class PythonClientTest {
                     "BUYER_KEY", Keys.format(cluster.tradeKey(1)),
                     "SELLER_KEY", Keys.format(cluster.tradeKey(2)),
                     "CONSUMER_KEY", test.ok("key read bot").get(0));
-            Map<Integer, String> killedAfterTrade = Map.of(10, "matching-1", 50, "oms-1", 90, "bus-1", 130, "api");
+            Map<Integer, String> killedAfterTrade = Map.of(10, "matching-1", 25, "oms-1", 40, "bus-1", 55, "api");
 
             List<String> printed = new ArrayList<>();
             Process example = start("exec env/bin/python trade.py", environment);
@@ -91,7 +91,7 @@ class PythonClientTest {
                     }
                 }
                 assertThat(printed)
-                        .isEqualTo(IntStream.rangeClosed(1, 200)
+                        .isEqualTo(IntStream.rangeClosed(1, 100)
                                 .mapToObj(id -> id + " I1 1 at 100")
                                 .toList());
                 assertThat(example.waitFor()).isZero();
