@@ -8,13 +8,16 @@ from uuid import UUID
 
 from kestrel_client import Consumer, KestrelError, Order, RefusedError, Trader, new_id
 
+# Taken out, so that only `ca_file` can make the nodes' certificates trusted.
+AUTHORITY = os.environ.pop("SSL_CERT_FILE")
+
 
 class VenueTest(unittest.TestCase):
     def setUp(self) -> None:
         self.urls = os.environ["KESTREL_URLS"].split()
-        self.buyer = self.enterContext(Trader(self.urls, os.environ["BUYER_KEY"]))
-        self.seller = self.enterContext(Trader(self.urls, os.environ["SELLER_KEY"]))
-        self.consumer = self.enterContext(Consumer(self.urls, os.environ["CONSUMER_KEY"]))
+        self.buyer = self.enterContext(Trader(self.urls, os.environ["BUYER_KEY"], ca_file=AUTHORITY))
+        self.seller = self.enterContext(Trader(self.urls, os.environ["SELLER_KEY"], ca_file=AUTHORITY))
+        self.consumer = self.enterContext(Consumer(self.urls, os.environ["CONSUMER_KEY"], ca_file=AUTHORITY))
 
     def closed(self, order: UUID) -> Order:
         while (found := self.buyer.order(order)).status in ("pending", "open"):
@@ -49,4 +52,4 @@ class VenueTest(unittest.TestCase):
         with self.assertRaisesRegex(KestrelError, "not_found"):
             self.buyer.order(new_id())
         with self.assertRaisesRegex(KestrelError, "not_allowed"):
-            Consumer(self.urls, os.environ["BUYER_KEY"]).streams()
+            Consumer(self.urls, os.environ["BUYER_KEY"], ca_file=AUTHORITY).streams()

@@ -191,7 +191,8 @@ class HttpConsumerTest {
             risk.expect(TRADES + "&wait_ms=20000&after=" + next, "", "{'http':409,'code':'broken','final':true}");
             // Kafka still has the trade that was undone, whose instrument's number is now another's.
             HttpTrader.assertHas(messages(risk, TRADES + "&after=2").get(0), "{'symbol':'LOST','price':'3.50'}");
-            expectOnlyTheRestoredTrade(test, risk, TRADES + "&after=" + Generations.founding(2).id());
+            expectOnlyTheRestoredTrade(
+                    test, risk, TRADES + "&after=" + Generations.founding(2).id());
         }
     }
 

@@ -37,14 +37,18 @@ class PythonClientTest {
                 System.getenv("CI") != null
                         || Run.of(List.of(python, "-c", "import " + MODULES)).exit() == 0,
                 "needs a Python with " + MODULES + "; name it in KESTREL_PYTHON");
-        Run.of(shell("""
+        Run.of(shell(
+                        """
                 cp -r "$2" source
                 cp "$3" .
                 "$1" -m pip wheel --quiet --no-index --no-deps --no-build-isolation ./source
                 "$1" -m venv --system-site-packages --without-pip env
                 env/bin/python -m pip install --quiet --no-index kestrel_client-*-py3-none-any.whl
                 mv source/tests .
-                """, python, Checkout.file("python/pyproject.toml").getParent(), Checkout.file("examples/trade.py")))
+                """,
+                        python,
+                        Checkout.file("python/pyproject.toml").getParent(),
+                        Checkout.file("examples/trade.py")))
                 .lines();
     }
 
@@ -74,7 +78,8 @@ class PythonClientTest {
             test.ok("register-consumer --stream results-1 bot");
             Map<String, String> environment = Map.of(
                     "KESTREL_URLS", urlIn(first) + " " + urlIn(second),
-                    "SSL_CERT_FILE", cluster.secrets().certificates().authority().toString(),
+                    "SSL_CERT_FILE",
+                            cluster.secrets().certificates().authority().toString(),
                     "BUYER_KEY", Keys.format(cluster.tradeKey(1)),
                     "SELLER_KEY", Keys.format(cluster.tradeKey(2)),
                     "CONSUMER_KEY", test.ok("key read bot").get(0));
