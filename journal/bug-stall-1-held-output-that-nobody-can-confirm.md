@@ -29,3 +29,11 @@ So the trail now also has a digest at each check, for comparing only. What a mem
 | Have checks advance the trail's last index too | Every check would cost another acknowledgement, and would need the same care beside 0.6.0 |
 
 **Test.** `HeldOutputTest` stages both ends of a snapshot, and both failed without the fix. It used to replay the seed, which no longer reached the stall once rules 7 had been opened.
+
+## Again, with five members (seed 502)
+
+A change of timing elsewhere brought this out. A candidate that had lost its output files taught three lagging members its snapshot, and then another member won. That one had rebooted, and had computed the missing output anew. It held it back, since only two of five
+had shown its state. The three had that very state in memory, and waited for the output. They sent no digest, because a member that is replacing its state compared nothing.
+
+It now sends the restored snapshot's digest, if that is of its leader's era. After a forced admission the leader may have other entries at that index, and the digest would start a false dispute. The second test in `HeldOutputTest` stalled without the fix.
+A first staging gave the rebooted member a longer log, and showed nothing: a candidate that cannot win teaches nobody.

@@ -109,6 +109,11 @@ final class Installer {
         return restored == null ? 0 : restored.index();
     }
 
+    /** Whether there is such a snapshot, and no admission has been forced since, so that every leader has its entries. */
+    boolean hasRestoredInThisEra() {
+        return restored != null && Eras.of(restored.term()) == Eras.of(history.term());
+    }
+
     /** The offerer has the log after {@code logAfterIndex}, which is 0 if it does not say. */
     void onOffer(Offer offer, long logAfterIndex) {
         movedNs = platform.nanoTime();
