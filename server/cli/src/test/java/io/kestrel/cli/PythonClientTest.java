@@ -47,7 +47,7 @@ class PythonClientTest {
                 mv source/tests .
                 """,
                         python,
-                        Checkout.file("python/pyproject.toml").getParent(),
+                        Checkout.file("python/pyproject.toml").resolveSibling("."),
                         Checkout.file("examples/trade.py")))
                 .lines();
     }
