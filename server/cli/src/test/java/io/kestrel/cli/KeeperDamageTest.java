@@ -119,12 +119,7 @@ class KeeperDamageTest {
         commands.apply("deposit --account 21 --asset 0 --amount 100 --id in").lines();
         NodeConfig ledger = local.process("ledger-standby-1").node();
         // So the payout is in a later piece of the log.
-        assertThat(Await.until(
-                        TestCluster.PATIENCE,
-                        () -> commands.apply("status")
-                                .out()
-                                .lines()
-                                .anyMatch(line -> line.endsWith("could be promoted"))))
+        assertThat(Await.until(TestCluster.PATIENCE, () -> showsACurrentStandby(commands.apply("status"))))
                 .isTrue();
         assertThat(Await.until(
                         TestCluster.PATIENCE,
@@ -133,6 +128,11 @@ class KeeperDamageTest {
         commands.apply("withdraw --account 21 --asset 0 --amount 30 --id " + PAYOUT)
                 .lines();
         commands.apply("down").lines();
+    }
+
+    /** As {@link StandbyStatus#isCurrent}, which cannot ask an earlier release: under 5 s behind, and with no remark. */
+    private static boolean showsACurrentStandby(Run status) {
+        return status.out().lines().anyMatch(line -> line.matches(".* is [0-4]?[0-9]{1,3} ms behind, and could be promoted"));
     }
 
     private static void awaitTheStandby(TestCluster local) throws IOException {
