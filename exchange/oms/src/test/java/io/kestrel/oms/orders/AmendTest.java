@@ -1,12 +1,14 @@
 package io.kestrel.oms.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.kestrel.oms.Exchange;
 import io.kestrel.oms.TestOms;
 import io.kestrel.oms.TestStream;
 import io.kestrel.oms.TradingDesk;
 import io.kestrel.oms.tables.Amends;
+import io.kestrel.oms.tables.SentRequests;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
@@ -35,6 +37,27 @@ class AmendTest {
 
         assertThat(maker.refusals()).isEmpty();
         assertThat(maker.balance(0)).isEqualTo(new Balance(1, 0, 410, 590));
+    }
+
+    /** A FIX gateway finds their ClOrdIDs by these. */
+    @Test
+    void afterOldCausesAreForgottenAnAmendStillHasItsOwnAndACancelItsSequence() {
+        long order = maker.buy(1, 60, 10);
+        exchange.drain();
+        oms.reports();
+        maker.amend(order, 61, 10);
+        maker.cancel(order);
+        taker.deposit(1, SentRequests.MAX_ANSWERED);
+        taker.send(SentRequests.MAX_ANSWERED + 10, () -> taker.order(1, false, 100, 1));
+        exchange.drain();
+
+        assertThat(maker.reports(Kind.ACCEPTED, Kind.AMENDED, Kind.CANCELLED))
+                .extracting(report -> report.kind, report -> report.sequence, report -> report.cause)
+                .containsExactly(
+                        tuple(Kind.ACCEPTED, 2L, 0L),
+                        tuple(Kind.ACCEPTED, 3L, 0L),
+                        tuple(Kind.AMENDED, 0L, 2L),
+                        tuple(Kind.CANCELLED, 3L, 0L));
     }
 
     @Test
