@@ -593,3 +593,21 @@ Checked by a model that wrote none of them.
 | --- | --- |
 | A result is read from an earlier term, or from a leader that shows no origin | `ResultsOriginTest`'s case for each, and no other |
 | A restore does not name a lone expiry; it saves no lone trade; a forced admission ignores received results | One case of `UnpublishedResultsTest` each. In the last, the receipts still refused the survivor, so no test has a result as the only witness |
+
+## Changed with applying while syncing, and just before the release of 0.7.0
+
+Checked by a model that wrote none of them. The verdicts are from reading, except where a run is named.
+
+| Test | Verdict |
+| --- | --- |
+| `KeeperDamageTest` | **Was looser, and is restored.** Its wait took a standby with any lag. It again wants under 5 s, and passes |
+| `FixTest.aReplaceKeepsItsClOrdId...` | **Order management's half is restored** in `AmendTest`, which fails if a late cancel loses its sequence. The two halves still do not run together. A real amend always names its cause, which the gateway's hand-made report does not |
+| `SitesTest`, `IsolationTest` | Not restored. A paused bus no longer holds results back, so the old stagings show nothing. The second needs [a change to the product](trial-tdepth.md#a-dead-bus-group-now-delays-the-others-trades) |
+| `UnconfirmedSnapshotTest`, `DivergenceTest`, `FirstBatchTest`, `EarlyApplyTest.aCutDuringAStretch...` | As strict. Only the staging changed |
+| `OldRollTest.soDoesOneThatAlsoMissedManyElections` | As strict. Three of five members run, so whoever leads needs the lagging member |
+| `ForesightTest`, `RunsTest`, `TestOms` | Gone with the look-ahead. `TestOms` compares whole images after an undo, where it compared digests. It skips the undo when the rules start among its inputs |
+| `DIGEST_IN_AN_ACKNOWLEDGEMENT_IGNORED`, `Nemesis`, `StepsTest` | The same bug and scenario; one more fault; lower limits |
+| `SharedTradingTest`, `WebSocketTest` | Stricter: the new last column must be empty, and a listed order must have its type |
+| `PostingContract.execute` | As strict. Only the tests' own statements begin as a ledger's do, and the database's default stays serializable. The wait for a dead ledger's row now has a ledger's 5 s |
+| `MarketHistoryTest` (candles-1) | An answer for times before a gap became a refusal, as in the product. Later times must still be answered |
+| `MarketBuysTest` (shop-1) | Stricter: it runs under rules 6 and 7, and the first must not guess |

@@ -132,7 +132,9 @@ class KeeperDamageTest {
 
     /** As {@link StandbyStatus#isCurrent}, which cannot ask an earlier release: under 5 s behind, and with no remark. */
     private static boolean showsACurrentStandby(Run status) {
-        return status.out().lines().anyMatch(line -> line.matches(".* is [0-4]?[0-9]{1,3} ms behind, and could be promoted"));
+        return status.out()
+                .lines()
+                .anyMatch(line -> line.matches(".* is [0-4]?[0-9]{1,3} ms behind, and could be promoted"));
     }
 
     private static void awaitTheStandby(TestCluster local) throws IOException {
