@@ -611,3 +611,4 @@ Checked by a model that wrote none of them. The verdicts are from reading, excep
 | `PostingContract.execute` | As strict. Only the tests' own statements begin as a ledger's do, and the database's default stays serializable. The wait for a dead ledger's row now has a ledger's 5 s |
 | `MarketHistoryTest` (candles-1) | An answer for times before a gap became a refusal, as in the product. Later times must still be answered |
 | `MarketBuysTest` (shop-1) | Stricter: it runs under rules 6 and 7, and the first must not guess |
+| `SharesTest`, full disks | As strict. It waits for the leader to say that the room for refusals is used up, where it guessed 17 s. The assertions are the same |
