@@ -24,6 +24,9 @@ public record SiteSteps(Cluster cluster) {
     private static final Duration CALL = Duration.ofSeconds(60);
     private static final Duration STATUS = Duration.ofSeconds(2);
 
+    /** The operator has just been told to start those nodes, and {@code start} returns before they answer. */
+    private static final Duration STARTING = Duration.ofSeconds(15);
+
     public void requireHostOf(NodeConfig keeper) throws IOException {
         if (!cluster.isLocal(keeper)) {
             throw new IllegalArgumentException(
@@ -54,7 +57,7 @@ public record SiteSteps(Cluster cluster) {
                 elsewhere.add(node);
             }
         }
-        refuseFor(namesOf(ask(elsewhere), node -> !answers(node)), steps);
+        refuseFor(namesOf(ask(elsewhere, STARTING), node -> !answers(node)), steps);
     }
 
     /**
@@ -100,9 +103,13 @@ public record SiteSteps(Cluster cluster) {
 
     /** What each node says now. All are asked at once. */
     public List<NodeState> ask(List<NodeConfig> nodes) throws IOException {
+        return ask(nodes, STATUS);
+    }
+
+    private List<NodeState> ask(List<NodeConfig> nodes, Duration timeout) throws IOException {
         List<CompletableFuture<NodeState>> answers = new ArrayList<>();
         for (NodeConfig node : nodes) {
-            answers.add(new StatusSurvey(cluster).ask(cluster.process(node.name()), STATUS));
+            answers.add(new StatusSurvey(cluster).ask(cluster.process(node.name()), timeout));
         }
         return answers.stream().map(CompletableFuture::join).toList();
     }
