@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +20,11 @@ import javax.tools.ToolProvider;
 
 /** Builds a copy of the whole class path in which one bug is planted, so that production code needs no switches. */
 final class Mutant {
+    static {
+        // Loaders would otherwise share each open jar, and the first to be closed would end the others' reads of it.
+        URLConnection.setDefaultUseCaches("jar", false);
+    }
+
     private Mutant() {}
 
     static URLClassLoader load(PlantedBug bug, Path folder) throws IOException {
