@@ -19,7 +19,7 @@ final class Uncommitted {
 
     private final Deque<Step> steps = new ArrayDeque<>();
 
-    /** Where the early stretch that is being applied ends at the latest, or 0. */
+    /** Where the early stretches that are being applied end at the latest, or 0. */
     private long plannedIndex;
 
     private boolean givenUp;
@@ -36,12 +36,12 @@ final class Uncommitted {
         plannedIndex = lastIndex;
     }
 
-    boolean isPlanned() {
-        return plannedIndex > 0;
+    /** None is being applied any more. */
+    void endPlans() {
+        plannedIndex = 0;
     }
 
     void add(Step step) {
-        plannedIndex = 0;
         steps.addLast(step);
     }
 

@@ -2,18 +2,22 @@ package io.kestrel.stream.apply;
 
 import io.kestrel.stream.Positions;
 import io.kestrel.stream.buffer.Buffers;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.BitUtil;
 
-/** What stretches of uncommitted commands have done, oldest first. It waits here, since a buffer may write to disk whatever it is given. */
+/**
+ * What stretches of commands have done, oldest first. The thread that applies them adds it and goes on, and the loop takes it
+ * once it is committed, since a buffer may write to disk whatever it is given.
+ */
 final class Staging {
-    /** One more stretch may begin below this. Its output is bounded, since a long command pauses, and then waits for its commit. */
+    /** One more command may begin below this. Its output is bounded, since a long command pauses, and then waits for its commit. */
     private static final long MOST_BYTES = 4 << 20;
 
     /** The usual stretch's memory is used again, or it would be most of a node's garbage. */
@@ -21,35 +25,36 @@ final class Staging {
 
     private static final int MOST_SPARES = 8;
 
-    /** {@code memory} holds the outputs' messages, which have {@code bytes} in all. */
+    /** {@code memory} holds the outputs' messages, which have {@code bytes} in all. One that is {@code marked} can be undone. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Stretch(
             List<Applied> commands,
             List<PendingOutputs.Staged> outputs,
+            boolean marked,
             int repliesChecksumBefore,
             byte[] memory,
             int bytes) {}
 
-    private final Deque<Stretch> stretches = new ArrayDeque<>();
-    private final Deque<byte[]> spares = new ArrayDeque<>();
-    private long bytes;
+    private final Deque<Stretch> stretches = new ConcurrentLinkedDeque<>();
+    private final Deque<byte[]> spares = new ConcurrentLinkedDeque<>();
+    private final AtomicLong bytes = new AtomicLong();
 
     boolean isEmpty() {
         return stretches.isEmpty();
     }
 
     boolean hasRoom() {
-        return bytes < MOST_BYTES;
+        return bytes.get() < MOST_BYTES;
     }
 
-    void add(List<Applied> commands, PendingOutputs outputs, int repliesChecksumBefore) {
+    void add(List<Applied> commands, PendingOutputs outputs, boolean marked, int repliesChecksumBefore) {
         int needed = outputs.undeliveredBytes();
         byte[] memory = spares.pollLast();
         if (memory == null || memory.length < needed) {
             memory = new byte[BitUtil.findNextPositivePowerOfTwo(needed)];
         }
-        stretches.addLast(new Stretch(commands, outputs.stageIn(memory), repliesChecksumBefore, memory, needed));
-        bytes += needed;
+        stretches.addLast(new Stretch(commands, outputs.stageIn(memory), marked, repliesChecksumBefore, memory, needed));
+        bytes.addAndGet(needed);
     }
 
     Stretch oldest() {
@@ -63,7 +68,7 @@ final class Staging {
         for (PendingOutputs.Staged output : oldest.outputs) {
             written.add(output.deliverTo(buffers));
         }
-        bytes -= oldest.bytes;
+        bytes.addAndGet(-oldest.bytes);
         if (oldest.memory.length <= MOST_SPARE_BYTES && spares.size() < MOST_SPARES) {
             spares.addLast(oldest.memory);
         }
@@ -82,6 +87,6 @@ final class Staging {
 
     void clear() {
         stretches.clear();
-        bytes = 0;
+        bytes.set(0);
     }
 }
