@@ -28,6 +28,8 @@ public abstract class Slab extends Region {
     protected final long edit(long at, int bytes) {
         if (watchedWords != 0) {
             save(at, bytes);
+        } else {
+            expectWrites(bytes / Long.BYTES);
         }
         return Checks.ON ? Checks.forEditing(at, bytes) : at;
     }

@@ -11,6 +11,7 @@ final class Inlining {
     static final List<String> KEPT_APART = List.of(
             // These are rare, but Java 17 takes any call that has been made a hundred times for a common one.
             "state.Shadow::noteWrite",
+            "state.UndoLog::grow",
             "state.Region::growTo",
             "state.HashIndex::scan",
             "protocol.Writer::grow",
