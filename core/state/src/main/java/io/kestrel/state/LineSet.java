@@ -13,12 +13,11 @@ final class LineSet {
 
     long[] bits = new long[0];
 
-    /** Whether some {@link #bits} are sure to have the lines of these words, of which the first must be within their room. */
-    static boolean covers(long[] bits, int index, int count) {
+    /** Negative unless some {@link #bits} are sure to have the lines of these words, of which the first must be within their room. */
+    static int surplus(long[] bits, int index, int count) {
         int first = index >>> LINE_SHIFT;
         long found = UnsafeApi.getLong(bits, FIRST_OFFSET + (long) (first >>> WORD_SHIFT) * Long.BYTES) >>> first;
-        int further = ((index & (LINE_WORDS - 1)) + count - 1) >>> LINE_SHIFT;
-        return Long.numberOfTrailingZeros(~found) > further;
+        return Long.numberOfTrailingZeros(~found) - (((index & (LINE_WORDS - 1)) + count + LINE_WORDS - 1) >>> LINE_SHIFT);
     }
 
     /** Leaves it empty, with room for so many lines. */

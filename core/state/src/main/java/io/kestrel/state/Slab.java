@@ -26,16 +26,11 @@ public abstract class Slab extends Region {
 
     /** The address for writing these bytes, whose old values a snapshot may still need. */
     protected final long edit(long at, int bytes) {
-        if (watchedWords != 0) {
-            save(at, bytes);
-        } else {
-            expectWrites(bytes / Long.BYTES);
+        int words = (bytes + Long.BYTES - 1) / Long.BYTES;
+        if (isGuarded(words)) {
+            editAt((int) ((at - start()) >>> 3), words);
         }
         return Checks.ON ? Checks.forEditing(at, bytes) : at;
-    }
-
-    private void save(long at, int bytes) {
-        editAt((int) ((at - start()) / Long.BYTES), (bytes + Long.BYTES - 1) / Long.BYTES);
     }
 
     /** Leaves the digest as it is. Only for what replicas may differ in, because it is a cache that a query can fill. */

@@ -10,8 +10,7 @@ import java.util.stream.Stream;
 final class Inlining {
     static final List<String> KEPT_APART = List.of(
             // These are rare, but Java 17 takes any call that has been made a hundred times for a common one.
-            "state.Shadow::noteWrite",
-            "state.UndoLog::grow",
+            "state.Region::prepare",
             "state.Region::growTo",
             "state.HashIndex::scan",
             "protocol.Writer::grow",
