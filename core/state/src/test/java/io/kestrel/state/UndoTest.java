@@ -90,6 +90,37 @@ class UndoTest {
     }
 
     @Test
+    void theLogGrowsAfterItHasWrappedAround() {
+        State state = new State(8);
+        State twin = new State(8);
+        state.memory.mark();
+        for (int seed = 0; seed < 100; seed++) {
+            state.command(seed);
+            twin.command(seed);
+            state.memory.mark();
+            state.memory.dropOldestMark();
+        }
+
+        for (int seed = 100; seed < 200; seed++) {
+            state.command(seed);
+        }
+
+        assertThat(bytesOf(state.undone(8).memory.image())).isEqualTo(bytesOf(twin.memory.image()));
+    }
+
+    @Test
+    void writesThatHaveOverrunTheLogAreNotUndoneInPart() {
+        State state = new State(8);
+        state.memory.mark();
+        long record = state.longs.edit(0, 1);
+        for (int value = 0; value < 100_000; value++) {
+            state.longs.putLong(record, 0, value);
+        }
+
+        assertThatThrownBy(() -> state.undone(8)).hasMessageContaining("overrun the undo log");
+    }
+
+    @Test
     void anImageThatIsBeingReadGoesOnThroughUndos() throws IOException {
         State state = new State(8);
         for (int seed = 0; seed < 50; seed++) {
