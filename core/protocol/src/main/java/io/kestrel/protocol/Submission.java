@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import io.kestrel.platform.MalformedException;
 import org.agrona.DirectBuffer;
 
 /**
@@ -174,11 +175,28 @@ public final class Submission {
         batch.endMessage();
     }
 
-    /** The {@link #shedBytes} of the well-formed item whose length byte is at an offset, or zero for another kind. */
+    /** The {@link #shedBytes} of the whole item whose length byte is at an offset, or zero for another kind. */
     public static int shedBytesAt(DirectBuffer items, int at) {
-        return items.getByte(at + 1) == 0 && items.getByte(at + 2) == Kind.SHED.ordinal()
-                ? new Reader().wrap(items, at + 3, items.getByte(at) - 2).count()
+        int length = items.getByte(at) & 0xFF;
+        return length > 2 && items.getByte(at + 1) == 0 && items.getByte(at + 2) == Kind.SHED.ordinal()
+                ? new Reader().wrap(items, at + 3, length - 2).count()
                 : 0;
+    }
+
+    /** How many of a batch's bytes are shed, as far as its items can be read. */
+    public static int shedBytesIn(DirectBuffer batch) {
+        int shed = 0;
+        try {
+            for (int at = 0, end; at < batch.capacity(); at = end) {
+                end = at + 1 + (batch.getByte(at) & 0xFF);
+                int run = end > batch.capacity() ? 0 : Math.min(batch.capacity() - end, shedBytesAt(batch, at));
+                shed += run;
+                end += run;
+            }
+        } catch (MalformedException e) {
+            // Order management counts it, and sheds nothing for it.
+        }
+        return shed;
     }
 
     /**

@@ -9,9 +9,7 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.replication.Leadership;
 import io.kestrel.stream.apply.Applied;
 import io.kestrel.stream.apply.Proposer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -50,7 +48,7 @@ final class Batches {
     private final Confirmations confirmations;
     private final DeadlineClock clock;
     /** Gateways with batches that wait for room, which take turns. */
-    private final Deque<CallerSession> waiting = new ArrayDeque<>();
+    private final GatewayTurns<CallerSession> waiting = new GatewayTurns<>();
 
     private final Writer entry = new Writer();
     private List<Part> parts = new ArrayList<>();
@@ -90,7 +88,7 @@ final class Batches {
             pass(gateway, items, 0);
         } else {
             if (gateway.batches.isEmpty()) {
-                waiting.addLast(gateway);
+                waiting.add(gateway, items);
             }
             gateway.batches.addLast(new CallerSession.WaitingBatch(Writer.copyOf(items), platform.nanoTime()));
         }
@@ -99,11 +97,11 @@ final class Batches {
     /** Proposes the batches that this turn has read, unless they had better wait for more. */
     void poll(long nowNs) {
         while (!waiting.isEmpty() && hasRoom()) {
-            CallerSession gateway = waiting.removeFirst();
+            CallerSession gateway = waiting.next();
             CallerSession.WaitingBatch batch = gateway.batches.removeFirst();
             pass(gateway, batch.items(), (int) TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNs - batch.arrivedNs())));
             if (!gateway.batches.isEmpty()) {
-                waiting.addLast(gateway);
+                waiting.add(gateway, gateway.batches.getFirst().items());
             }
         }
         if (parts.isEmpty()) {
