@@ -21,23 +21,25 @@ final class Lag {
 
     private final Overload overload;
     private final long openedNs;
+    private final Excuse excuse;
+    private Excuse.Stall knownStall;
     private long backlogSinceNs;
     private long behindSinceNs;
     private long resumedNs;
     private long shedNs;
     private int turnsBehind;
-    private boolean backlogHadTurn;
 
     Lag(Overload overload, long nowNs) {
         this.overload = overload;
         openedNs = nowNs;
         resumedNs = shedNs = nowNs - Overload.STANDING_NS;
+        excuse = new Excuse(nowNs);
+        knownStall = overload.lastStall();
     }
 
     /** A request has had to wait, where none did. If the trader has only just been read again, it had waited before. */
     void onBacklog(long nowNs) {
         backlogSinceNs = nowNs;
-        backlogHadTurn = false;
         if (nowNs - resumedNs > PATIENCE_NS) {
             behindSinceNs = nowNs;
             turnsBehind = 0;
@@ -45,7 +47,6 @@ final class Lag {
     }
 
     void onTurn() {
-        backlogHadTurn = true;
         turnsBehind = Math.min(LEAST_TURNS, turnsBehind + 1);
     }
 
@@ -53,22 +54,45 @@ final class Lag {
         resumedNs = nowNs;
     }
 
+    /** The whole backlog is to be shed, so what is left then will have come later. */
+    void onOverdue(long nowNs) {
+        backlogSinceNs = nowNs;
+    }
+
     void onShed(long nowNs) {
         shedNs = nowNs;
     }
 
     boolean isBeingShed(long nowNs) {
-        return overload.isOn() && nowNs - shedNs < Overload.STANDING_NS;
+        if (!overload.isOn()) {
+            return false;
+        }
+        noticeStall();
+        return nowNs - shedNs < Overload.STANDING_NS;
     }
 
-    /** Whether a backlog, which is not empty, is to be shed now. */
-    boolean isOverdue(int backlogBytes, long nowNs) {
+    /** A fault within an overload makes no light trader heavy, and no heavy one light. */
+    private void noticeStall() {
+        Excuse.Stall stall = overload.lastStall();
+        if (!stall.equals(knownStall)) {
+            knownStall = stall;
+            if (stall.startNs() - shedNs >= Overload.STANDING_NS) {
+                excuse.onStall(stall, behindSinceNs);
+            } else if (shedNs - stall.startNs() < stall.lengthNs()) {
+                shedNs = stall.startNs() + stall.lengthNs();
+            }
+        }
+    }
+
+    /** Whether a backlog, which is not empty, is to be shed now. One that its next turn would take whole is within the trader's share. */
+    boolean isOverdue(int beyondTurnBytes, long nowNs) {
         if (isBeingShed(nowNs)) {
-            return (backlogHadTurn && nowNs - backlogSinceNs >= PATIENCE_NS) || backlogBytes >= PILE_BYTES;
+            return (beyondTurnBytes > 0 && nowNs - backlogSinceNs >= PATIENCE_NS) || beyondTurnBytes >= PILE_BYTES;
         }
         return overload.explainsLag()
                 && turnsBehind == LEAST_TURNS
                 && nowNs - behindSinceNs >= Overload.STANDING_NS
+                && excuse.hasBeenOverFor(Overload.STANDING_NS, nowNs)
                 && nowNs - openedNs >= NEWCOMER_NS;
     }
 }

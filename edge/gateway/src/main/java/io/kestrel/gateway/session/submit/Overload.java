@@ -16,14 +16,11 @@ final class Overload {
     /** A queue that has been gone for this long has not stood. */
     private static final long BREAK_NS = 100 * MILLI_NS;
 
-    /** So long without a confirmation or a poll is a fault, such as a failover. What piles up meanwhile is no overload. */
+    /** So long without a confirmation or a poll is a fault. */
     private static final long STALL_NS = 200 * MILLI_NS;
 
-    /** At five sixths of capacity, such a pile takes five times as long to serve as it took to grow. */
-    private static final int EXCUSE_PER_STALL = 5;
-
-    private static final long MOST_EXCUSE_NS = 60_000 * MILLI_NS;
-
+    private final Excuse excuse;
+    private Excuse.Stall lastStall;
     private boolean mayShed;
     private boolean waitsInLeader;
     private boolean on;
@@ -31,10 +28,11 @@ final class Overload {
     private long progressNs;
     private long queuedSinceNs;
     private long queuedNs;
-    private long excusedUntilNs;
 
     Overload(long nowNs) {
-        polledNs = progressNs = queuedSinceNs = queuedNs = excusedUntilNs = nowNs;
+        polledNs = progressNs = queuedSinceNs = queuedNs = nowNs;
+        excuse = new Excuse(nowNs);
+        lastStall = new Excuse.Stall(nowNs, 0);
     }
 
     /** Whether one may have begun. */
@@ -48,7 +46,11 @@ final class Overload {
 
     /** Whether a trader that is behind now is so because of the overload, and not of a fault. */
     boolean explainsLag() {
-        return on && polledNs - progressNs < STALL_NS && polledNs - excusedUntilNs >= STANDING_NS;
+        return on && polledNs - progressNs < STALL_NS && excuse.hasBeenOverFor(STANDING_NS, polledNs);
+    }
+
+    Excuse.Stall lastStall() {
+        return lastStall;
     }
 
     /** {@code waitsForWindow} is whether some trader's turn has been left for a later poll. */
@@ -74,14 +76,10 @@ final class Overload {
         waitsInLeader = submitted.waitedMs() > Window.LEADERS_WAIT_MS / 2;
     }
 
-    /** A queue that stood before the stall is not its doing. An overloaded host stalls again and again, and would never shed. */
     private void excuseIfStalledSince(long sinceNs, long nowNs) {
-        long stallNs = nowNs - sinceNs;
-        if (stallNs >= STALL_NS && sinceNs - queuedSinceNs < 2 * BREAK_NS) {
-            excusedUntilNs =
-                    nowNs + Math.max(excusedUntilNs - nowNs, Math.min(MOST_EXCUSE_NS, EXCUSE_PER_STALL * stallNs));
-        } else if (stallNs >= STALL_NS && sinceNs - excusedUntilNs < 0) {
-            excusedUntilNs += stallNs;
+        if (nowNs - sinceNs >= STALL_NS) {
+            lastStall = new Excuse.Stall(sinceNs, nowNs - sinceNs);
+            excuse.onStall(lastStall, queuedSinceNs);
         }
     }
 }

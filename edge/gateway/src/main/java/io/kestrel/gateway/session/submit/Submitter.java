@@ -15,9 +15,7 @@ import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import io.kestrel.protocol.routing.GroupLink;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
@@ -29,15 +27,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Whoever comes next waits behind all that is in the window, so a trader may put only one round into it for each round
  * trip. The rest, and everything while the window is full, waits in a backlog of the trader's own, and the backlogs take
- * equal turns. A trader with a long backlog is not read, which leaves the rest of its requests in its own memory.
- *
- * <p>Requests that are past their deadlines are mostly only refused, and at an equal share a busy trader's cancels would wait behind
- * them for ever longer. So they have a line of their own, the oldest first, which has a long turn after each of the other line's.
- * In an {@link Overload}, a heavy trader's backlog joins that line without waiting for any deadline, and is {@linkplain Submission#shed shed}.
+ * {@link Turns}. A trader with a long backlog is not read, which leaves the rest of its requests in its own memory.
+ * In an {@link Overload}, a heavy trader's backlog is {@linkplain Submission#shed shed}, without waiting for any deadline.
  */
 public final class Submitter implements GroupLink.Listener {
     private static final int BATCH_BYTES = 16 << 10;
-    private static final int TURN_BYTES = 256;
+    private static final int TURN_BYTES = Turns.TURN_BYTES;
     private static final int WINDOW_BYTES = NodeMessage.Submit.WINDOW_BYTES - 2 * Writer.MAX_MESSAGE_BYTES - TURN_BYTES;
     private static final int CONTROL_BYTES = 4 << 20;
     /** A trader's next round starts once all before its last round is confirmed, so it has at most two in the window. */
@@ -56,8 +51,6 @@ public final class Submitter implements GroupLink.Listener {
      * of the shortest such request, because two earlier rounds may be uncounted.
      */
     private static final int CHEAP_BYTES_PER_REQUEST = 4;
-
-    private static final int LATE_TURN_BYTES = 64 * TURN_BYTES;
 
     private static final int PAUSE_BYTES = 4 << 10;
 
@@ -87,9 +80,7 @@ public final class Submitter implements GroupLink.Listener {
     private final Writer batch = new Writer();
     private final Unconfirmed unconfirmed = new Unconfirmed();
     private final Backlog control = new Backlog();
-    private final ArrayDeque<Lane> turns = new ArrayDeque<>();
-    private final PriorityQueue<Lane> late =
-            new PriorityQueue<>(Comparator.comparingLong(lane -> lane.firstDeadlineMs));
+    private final Turns turns = new Turns();
     private final ArrayDeque<Lane> held = new ArrayDeque<>();
     private final ArrayDeque<Lane> drained = new ArrayDeque<>();
 
@@ -99,7 +90,6 @@ public final class Submitter implements GroupLink.Listener {
     private Consumer<String> endSessions = cause -> {};
     private long era;
     private long polledNs;
-    private boolean lateIsNext;
     private boolean waitsForWindow;
     private int backlogBytes;
     /** The backlogs of traders who have left. They count apart, so that they keep nobody else paused. */
@@ -162,7 +152,7 @@ public final class Submitter implements GroupLink.Listener {
         out.add(Metric.QUEUE_BYTES, "submitted", unconfirmed.bytes());
         out.add(Metric.QUEUE_BYTES, "backlog", backlogBytes + leftBytes);
         out.add(Metric.QUEUE_BYTES, "logons", control.bytes());
-        out.add(Metric.QUEUE_ITEMS, "backlogged_traders", turns.size() + late.size() + held.size());
+        out.add(Metric.QUEUE_ITEMS, "backlogged_traders", turns.size() + held.size());
         out.add(Metric.SHED_RUNS, shedRuns);
     }
 
@@ -181,12 +171,11 @@ public final class Submitter implements GroupLink.Listener {
         for (int left = held.size(); left > 0; left--) {
             held.remove().queue();
         }
-        while (!(turns.isEmpty() && late.isEmpty()) && hasRoom()) {
-            boolean isLate = turns.isEmpty() || (lateIsNext && !late.isEmpty());
-            lateIsNext = !isLate;
-            (isLate ? late.remove() : turns.remove()).takeTurn(isLate ? LATE_TURN_BYTES : TURN_BYTES);
+        turns.sweep(nowNs);
+        while (turns.size() > 0 && hasRoom()) {
+            turns.giveNext();
         }
-        waitsForWindow = !(turns.isEmpty() && late.isEmpty());
+        waitsForWindow = turns.size() > 0;
 
         if (batch.length() > 0 && nowNs - sentNs >= gapNs) {
             sentNs = nowNs;
@@ -289,7 +278,7 @@ public final class Submitter implements GroupLink.Listener {
     }
 
     /** One session's way in. */
-    public final class Lane {
+    public final class Lane extends Turns.Taker {
 
         private final Pausable port;
         private final AccountShare share;
@@ -305,11 +294,11 @@ public final class Submitter implements GroupLink.Listener {
         /** How much had ever been submitted, by all, when this round started. */
         private long roundStart;
 
-        /** Whether it is in {@link #turns}, {@link #late} or {@link #held}. */
+        /** Whether it is in {@link #turns} or {@link #held}. */
         private boolean queued;
 
-        /** Of its oldest request, as of when it was queued. For a turn that sheds, it is that moment. */
-        private long firstDeadlineMs;
+        /** When it was found to need shedding. */
+        private long overdueMs;
 
         /** What is left of a backlog that is being shed. It keeps its place for that, or a run for each round of the line would set its rate. */
         private int shedLeftBytes;
@@ -342,7 +331,7 @@ public final class Submitter implements GroupLink.Listener {
         /** Returns false if paused traders have had more read from them than a gateway will hold. */
         public boolean submit(Request request) {
             share.onClientOrderId(request.clientOrderId.length());
-            if (!queued && turns.isEmpty() && !lag.isBeingShed(polledNs) && hasRoom() && hasRound()) {
+            if (!queued && !turns.hasOrdinary() && !lag.isBeingShed(polledNs) && hasRoom() && hasRound()) {
                 int before = batch.length();
                 Submission.request(batch, session, request);
                 roundLeftBytes -= batch.length() - before;
@@ -446,24 +435,40 @@ public final class Submitter implements GroupLink.Listener {
             if (queued && !hasRound()) {
                 held.add(this);
             } else if (queued && shedLeftBytes > 0 && cheapLeftBytes > 0) {
-                late.add(this);
-            } else if (queued) {
-                boolean turnSheds =
-                        mayShed && hasBacklog() && cheapLeftBytes > 0 && lag.isOverdue(backlog.bytes(), polledNs);
-                shedLeftBytes = turnSheds ? backlog.bytes() : 0;
-                firstDeadlineMs = turnSheds ? clock.timeAt(polledNs) : backlog.firstDeadlineMs(head, prefix);
-                boolean isLate = firstDeadlineMs != 0 && firstDeadlineMs < clock.timeAt(polledNs);
-                (turnSheds || isLate ? late : turns).add(this);
+                turns.addLate(this, overdueMs);
+            } else if (queued && !shedIfOverdue()) {
+                long deadlineMs = backlog.firstDeadlineMs(head, prefix);
+                if (deadlineMs != 0 && deadlineMs < clock.timeAt(polledNs)) {
+                    turns.addLate(this, deadlineMs);
+                } else {
+                    turns.add(this, lag.isBeingShed(polledNs));
+                }
             }
         }
 
-        private void takeTurn(int mostBytes) {
+        @Override
+        boolean shedIfOverdue() {
+            int beyondTurnBytes = backlog.bytes() - share.weight() * TURN_BYTES;
+            boolean overdue = mayShed && hasBacklog() && cheapLeftBytes > 0 && lag.isOverdue(beyondTurnBytes, polledNs);
+            shedLeftBytes = overdue ? backlog.bytes() : 0;
+            if (overdue) {
+                lag.onOverdue(polledNs);
+                overdueMs = clock.timeAt(polledNs);
+                turns.addLate(this, overdueMs);
+            }
+            return overdue;
+        }
+
+        @Override
+        int takeTurn(int mostBytes) {
+            int before = backlog.bytes();
             if (shedLeftBytes > 0 && hasBacklog()) {
                 shed(mostBytes);
             } else {
                 serve(mostBytes);
                 lag.onTurn();
             }
+            int moved = before - backlog.bytes();
             queued = false;
             if (backlog.bytes() > 0) {
                 queue();
@@ -473,6 +478,7 @@ public final class Submitter implements GroupLink.Listener {
                 awaitsResume = true;
                 drained.add(this);
             }
+            return moved;
         }
 
         private void shed(int mostBytes) {
@@ -483,6 +489,7 @@ public final class Submitter implements GroupLink.Listener {
             cheapLeftBytes -= moved;
             roundLeftBytes -= 1 + moved / STALE_PARTS;
             window.onShed(moved, everSubmittedBytes());
+            turns.onShed(moved);
             lag.onShed(polledNs);
             share.onShed(polledNs);
             shedRuns++;

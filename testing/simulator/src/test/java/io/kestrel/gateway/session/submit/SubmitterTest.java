@@ -171,7 +171,57 @@ class SubmitterTest {
 
         trade(3);
 
-        assertThat(heaviest.worstWaitMs()).isLessThan(500);
+        assertThat(heaviest.worstWaitMs()).isLessThan(150);
+    }
+
+    @Test
+    void aHeavyTraderThatSlowsDownToItsShareIsServedAgain() {
+        IntStream.range(0, 600).forEach(crowd -> new Trader(400));
+        Trader reformed = new Trader(5_000);
+        offerAfterSomeCalm(6);
+        trade(3);
+        reformed.slowTo(40);
+        trade(1);
+        long shed = reformed.shed;
+
+        trade(3);
+
+        assertThat(reformed.shed).isPositive().isEqualTo(shed);
+    }
+
+    @Test
+    void whenRefusalsAloneAreTooManyTheLightAreServedPromptly() {
+        offerAfterSomeCalm(3);
+        List<Trader> light = traders.subList(125, 127);
+        trade(3);
+        requestNs *= 6;
+        trade(3);
+        light.forEach(Trader::forgetWaits);
+
+        trade(3);
+
+        assertThat(light).allSatisfy(trader -> {
+            assertThat(trader.shed).isZero();
+            assertThat(trader.worstWaitMs()).isLessThan(250);
+        });
+    }
+
+    @Test
+    void aFailoverWithinAnOverloadMakesNobodyHeavyOrLight() {
+        double share = equalShare(offerAfterSomeCalm(3));
+        trade(3);
+
+        busyUntilNs = world.nowNs() + 2 * SECONDS;
+        trade(4);
+        Trader heaviest = traders.get(0);
+        heaviest.forgetWaits();
+        trade(4);
+
+        assertThat(traders)
+                .filteredOn(trader -> trader.rate < 0.7 * share)
+                .isNotEmpty()
+                .allMatch(trader -> trader.shed == 0);
+        assertThat(heaviest.worstWaitMs()).isLessThan(250);
     }
 
     @Test
@@ -444,8 +494,8 @@ class SubmitterTest {
         /** About what one read of a socket brings. */
         private static final int READ_REQUESTS = 5_000;
 
-        final double rate;
-        private final long startNs = world.nowNs();
+        double rate;
+        private long startNs = world.nowNs();
         private final Request request = new Request();
         private final Submitter.Lane lane;
         private boolean paused;
@@ -486,6 +536,12 @@ class SubmitterTest {
             if (dueNs(++applied) >= countedFromNs) {
                 worstWaitNs = Math.max(worstWaitNs, world.nowNs() - dueNs(applied));
             }
+        }
+
+        /** The waits of its earlier requests then mean nothing. */
+        void slowTo(double newRate) {
+            rate = newRate;
+            startNs = world.nowNs() - (long) (request.number * SECONDS / rate);
         }
 
         /** Only requests that are due from now on count. */
