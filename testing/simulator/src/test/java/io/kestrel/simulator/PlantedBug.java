@@ -65,6 +65,16 @@ enum PlantedBug {
             "if (applier.isAtRest())",
             "if (true)",
             () -> new LentMachineTest().aSnapshotThatIsAskedForMeanwhileWaitsForTheDelivery()),
+    STRETCH_BEGUN_BEHIND_ONE_THAT_STOPPED_SHORT(
+            "replication/raft/Stretch",
+            "before.isWhole() &&",
+            "",
+            () -> new QueuedStretchesTest().barriersPausesAndUndosAmongThemLeaveEachCommandDeliveredOnceAndInOrder()),
+    STRETCH_WITHOUT_A_MARK_BEHIND_AN_EARLY_ONE(
+            "replication/raft/Applier",
+            "last.kind() == Stretch.Kind.COMMITTED &&",
+            "",
+            () -> new QueuedStretchesTest().barriersPausesAndUndosAmongThemLeaveEachCommandDeliveredOnceAndInOrder()),
     STAGED_OUTPUT_DELIVERED_BEFORE_ITS_COMMIT(
             "replication/raft/Uncommitted",
             "steps.getFirst().lastIndex() <= commitIndex",
