@@ -65,7 +65,7 @@ public final class Varints {
     }
 
     /** The same for a number that nearly always fits one byte. */
-    public static int putSmall(byte[] bytes, int at, int value) {
+    static int putSmall(byte[] bytes, int at, int value) {
         if (value >>> 7 != 0) {
             return putByBytes(bytes, at, value);
         }
@@ -98,7 +98,7 @@ public final class Varints {
         return (fours & 0xFFFFFFFL) | (fours >>> Integer.SIZE) << BITS;
     }
 
-    public static int putWide(byte[] bytes, int at, long value) {
+    static int putWide(byte[] bytes, int at, long value) {
         if (value >>> (2 * BITS) != 0) {
             return putByBytes(bytes, at, value);
         }

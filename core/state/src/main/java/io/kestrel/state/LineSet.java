@@ -17,7 +17,8 @@ final class LineSet {
     static int surplus(long[] bits, int index, int count) {
         int first = index >>> LINE_SHIFT;
         long found = UnsafeApi.getLong(bits, FIRST_OFFSET + (long) (first >>> WORD_SHIFT) * Long.BYTES) >>> first;
-        return Long.numberOfTrailingZeros(~found) - (((index & (LINE_WORDS - 1)) + count + LINE_WORDS - 1) >>> LINE_SHIFT);
+        return Long.numberOfTrailingZeros(~found)
+                - (((index & (LINE_WORDS - 1)) + count + LINE_WORDS - 1) >>> LINE_SHIFT);
     }
 
     /** Leaves it empty, with room for so many lines. */

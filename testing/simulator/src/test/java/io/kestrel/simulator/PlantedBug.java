@@ -57,7 +57,8 @@ enum PlantedBug {
             "effects.forEach(",
             "effects.stream().skip(entry.number() % 32 == 0 ? 1 : 0).forEach("),
 
-    STRETCH_DELIVERED_BEFORE_IT_IS_APPLIED("replication/raft/StretchQueue", "ended <= collected && !worker.isIdle()", "false"),
+    STRETCH_DELIVERED_BEFORE_IT_IS_APPLIED(
+            "replication/raft/StretchQueue", "ended <= collected && !worker.isIdle()", "false"),
     LATE_CHANGE_TAKES_EFFECT("oms/admin/Administration", "recent.requireNotOvertaken(call);", ""),
     // Random seeds need hundreds of tries for each of the rest, so a scenario stands guard.
     SNAPSHOT_OF_A_MACHINE_THAT_IS_LENT_OUT(

@@ -53,7 +53,8 @@ final class Staging {
         if (memory == null || memory.length < needed) {
             memory = new byte[BitUtil.findNextPositivePowerOfTwo(needed)];
         }
-        stretches.addLast(new Stretch(commands, outputs.stageIn(memory), marked, repliesChecksumBefore, memory, needed));
+        stretches.addLast(
+                new Stretch(commands, outputs.stageIn(memory), marked, repliesChecksumBefore, memory, needed));
         bytes.addAndGet(needed);
     }
 

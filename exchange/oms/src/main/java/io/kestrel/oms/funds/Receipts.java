@@ -3,7 +3,6 @@ package io.kestrel.oms.funds;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.RecordParts;
 import io.kestrel.oms.output.Reporter;
-import io.kestrel.oms.tables.Accounts;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OrderCursor;
 import io.kestrel.oms.tables.ResendWindows;
@@ -19,13 +18,10 @@ import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Settings;
-import io.kestrel.protocol.machine.AcceptedRun;
-import io.kestrel.protocol.machine.RefusedRun;
 import io.kestrel.protocol.machine.Notice;
 import io.kestrel.protocol.machine.PaddedCopy;
 import io.kestrel.protocol.machine.Receipt;
 import io.kestrel.protocol.machine.RollCall;
-import io.kestrel.state.Fields;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
 import io.kestrel.state.Prefetcher;
@@ -53,7 +49,6 @@ public final class Receipts {
     private final LongArray receiptedThrough;
 
     private final Prefetcher lines = new Prefetcher(RUN_REQUESTS);
-    private final AcceptedRun plain = new AcceptedRun(RUN_REQUESTS);
     private final PaddedCopy block = new PaddedCopy();
     private final Reader message = new Reader();
     private Reader messages = new Reader();
@@ -293,36 +288,8 @@ public final class Receipts {
         }
     }
 
-    /** Accepts requests from one on, while they are whole and their answers describe no orders. Returns the first that is not. */
-    private int acceptPlain(long run, int first, int length, int group, long firstSequence) {
-        Accounts accounts = state.accounts;
-        int at = first;
-        for (; at < length && isPlain(run, at); at++) {
-            if (at == first) {
-                plain.begin(group, timeMs);
-            }
-            long account = accounts.edit(SentRequests.slot(run, at));
-            plain.add(
-                    Fields.getInt(account, Accounts.ID),
-                    accounts.nextReport(account),
-                    SentRequests.number(run, at),
-                    firstSequence + at);
-        }
-        if (at > first) {
-            reporter.accepted(plain);
-        }
-        return at;
-    }
-
-    private boolean isPlain(long run, int at) {
-        return !SentRequests.isPart(run, at)
-                && SentRequests.number(run, at) != 0
-                && !Accounts.hasAny(state.accounts.view(SentRequests.slot(run, at)), Accounts.DESCRIBES_ORDERS)
-                && RefusedRun.takes(timeMs);
-    }
-
     private void report(long run, int length, int group, long firstSequence) {
-        for (int at = 0; (at = acceptPlain(run, at, length, group, firstSequence)) < length; at++) {
+        for (int at = 0; at < length; at++) {
             long number = SentRequests.number(run, at);
             if (SentRequests.isPart(run, at)) {
                 state.sent.onPartAnswered(group, run, at);

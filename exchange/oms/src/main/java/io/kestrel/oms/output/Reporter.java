@@ -25,7 +25,6 @@ import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.TradeId;
-import io.kestrel.protocol.machine.AcceptedRun;
 import io.kestrel.protocol.machine.FlatResult;
 import io.kestrel.protocol.machine.RefusedRun;
 import io.kestrel.state.Pool;
@@ -89,10 +88,6 @@ public final class Reporter {
         } else {
             sendNumbered(accepted, accountAddress, request, timeMs);
         }
-    }
-
-    public void accepted(AcceptedRun run) {
-        outbox.append(run.reports(), run.count());
     }
 
     private void acceptDescribed(long accountAddress, long request, long timeMs) {

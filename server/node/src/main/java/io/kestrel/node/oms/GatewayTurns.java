@@ -15,8 +15,8 @@ final class GatewayTurns<G> {
     /** {@code dueBytes} is on a clock that counts what one loop has been served, if it has always been waiting. */
     private record Turn<G>(G gateway, long dueBytes, long serial) {}
 
-    private final PriorityQueue<Turn<G>> turns =
-            new PriorityQueue<>(Comparator.<Turn<G>>comparingLong(Turn::dueBytes).thenComparingLong(Turn::serial));
+    private final PriorityQueue<Turn<G>> turns = new PriorityQueue<>(
+            Comparator.<Turn<G>>comparingLong(Turn::dueBytes).thenComparingLong(Turn::serial));
     private long nowBytes;
     private long serial;
 
