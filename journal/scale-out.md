@@ -132,3 +132,17 @@ has run on one machine only.
 `IsolationTest` runs two groups of each kind in the simulator, kills or freezes one whole group for 10 s, and requires that
 the others keep accepting, matching and settling, and that everything reconciles afterwards. With a small budget and a
 dead order-management group, the first refusal comes only when the results that it holds back near that budget.
+
+# Do groups add up in 0.7.0?
+
+## The questions
+
+One machine cannot hold four groups of each kind at their peak: one of each fills half of its 32 cores, and all their logs share its disk. So separate machines must answer these.
+
+1. **What rate do 1, 2 and 4 groups of each kind hold,** at a trade's p99 of 50 ms, with uneven traffic that shifts each second? The aim is 3.2 times one group's at four.
+2. **What limits them:** the slowest machine, the busiest group's share, or work that grows with the number of groups?
+3. **What does a machine that is lost at the peak cost?**
+4. How does one group compare with 0.6.0's on such machines?
+
+The smallest cluster that answers them has, for each set of groups, a machine for each of the nine replicas and the two gateways, one for three ledgers, and one for the load.
+Two more record and check. The sets also run as separate venues, at the same time. That shows what the same machines carry when the groups share nothing.

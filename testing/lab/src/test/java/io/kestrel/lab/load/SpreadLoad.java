@@ -19,9 +19,6 @@ record SpreadLoad(Cluster cluster, InetSocketAddress recorder, int shares, int t
     static final Funding FUNDING = new Funding(1_000_000_000_000L, 1_000_000_000L);
     static final long US_PER_SECOND = 1_000_000;
 
-    /** Checked, but left out of the waits. */
-    static final long WARM_UP_US = 20 * US_PER_SECOND;
-
     public static void main(String[] arguments) throws IOException {
         try (Cluster cluster = Cluster.open(Path.of(arguments[0]))) {
             Workload workload = new Workload(
@@ -32,7 +29,7 @@ record SpreadLoad(Cluster cluster, InetSocketAddress recorder, int shares, int t
                     cluster.config().instruments(),
                     cluster.config().accounts(),
                     false,
-                    1);
+                    Long.parseLong(arguments[10]));
             SpreadLoad load = new SpreadLoad(
                     cluster,
                     new InetSocketAddress(arguments[1], Integer.parseInt(arguments[2])),
@@ -46,6 +43,11 @@ record SpreadLoad(Cluster cluster, InetSocketAddress recorder, int shares, int t
                 new SpreadPlayer(load, share).run();
             }
         }
+    }
+
+    /** The ramp is checked, but left out of the whole run's waits. */
+    long warmUpUs() {
+        return workload.rampSeconds() * US_PER_SECOND;
     }
 
     /** Low accounts are the busiest, so they are dealt back and forth. */

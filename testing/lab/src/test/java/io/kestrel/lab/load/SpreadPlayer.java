@@ -32,7 +32,7 @@ record SpreadPlayer(SpreadLoad load, int share) {
             await(players, Counter.CONNECTED, index.accounts().length);
             recorder.tell(0);
             long offsetNs = recorder.clockOffsetNs();
-            players.scoreboard().start(recorder.hear() - offsetNs, SpreadLoad.WARM_UP_US);
+            players.scoreboard().start(recorder.hear() - offsetNs, load.warmUpUs());
             await(players, Counter.ANSWERED, tape.rows());
             long disconnects = players.scoreboard().total(Counter.DISCONNECTS);
             recorder.tell(0);

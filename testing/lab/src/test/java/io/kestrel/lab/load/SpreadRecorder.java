@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 
 /** Starts the shares of a {@link SpreadLoad} together, reads the bus, and checks the whole record in memory. */
 record SpreadRecorder(SpreadLoad load) {
@@ -83,14 +85,40 @@ record SpreadRecorder(SpreadLoad load) {
         }
     }
 
+    private void printSeconds(CheckedRecord record) {
+        List<Histogram> trades = bySecond(record, Stage.TRADE);
+        List<Histogram> answers = bySecond(record, Stage.ANSWER);
+        System.out.println("second,requests,trade_p50_us,trade_p99_us,answer_p50_us,answer_p99_us");
+        for (int second = 0; second < trades.size(); second++) {
+            System.out.println(second + "," + answers.get(second).getTotalCount() + "," + cells(trades.get(second))
+                    + "," + cells(answers.get(second)));
+        }
+    }
+
+    private List<Histogram> bySecond(CheckedRecord record, Stage stage) {
+        List<Histogram> seconds = Stream.generate(Waits::histogram)
+                .limit(load.workload().seconds())
+                .toList();
+        record.forEach(
+                stage,
+                (stream, dueUs, seenUs) ->
+                        seconds.get((int) (dueUs / SpreadLoad.US_PER_SECOND)).recordValue(seenUs - dueUs));
+        return seconds;
+    }
+
+    private static String cells(Histogram waits) {
+        return waits.getValueAtPercentile(50) + "," + waits.getValueAtPercentile(99);
+    }
+
     private void print(CheckedRecord record) {
         StringBuilder line = new StringBuilder("ok requests=" + record.count(Stage.ANSWER));
         for (Stage stage : Stage.values()) {
-            Waits waits = Waits.of(record, stage, SpreadLoad.WARM_UP_US, Long.MAX_VALUE);
+            Waits waits = Waits.of(record, stage, load.warmUpUs(), Long.MAX_VALUE);
             line.append(' ').append(waits.figures(CsvColumn.spell(stage)));
         }
+        printSeconds(record);
         // After the tape's end, one late request would look like a silence.
         long untilUs = (load.workload().seconds() - 1) * SpreadLoad.US_PER_SECOND;
-        System.out.println(line + " bus_silence_us=" + Disruption.silenceUs(record, SpreadLoad.WARM_UP_US, untilUs));
+        System.out.println(line + " bus_silence_us=" + Disruption.silenceUs(record, load.warmUpUs(), untilUs));
     }
 }
