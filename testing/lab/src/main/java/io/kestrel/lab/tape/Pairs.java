@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class Pairs {
     private static final int INSTRUMENTS_PER_ACCOUNT = 3;
     private static final int LEAST_TRADERS = 4;
-    private static final double ACCOUNT_SKEW = 0.7;
     private static final double HOT_SHARE = 0.9;
     private static final int SHIFTS = 10;
 
@@ -49,7 +48,7 @@ final class Pairs {
         shifts = workload.mix() == Workload.Mix.SHIFTING ? SHIFTS : 1;
         accounts = shifted(pairs.stream().mapToInt(Pair::account).toArray(), workload.accounts());
         instruments = shifted(pairs.stream().mapToInt(Pair::instrument).toArray(), workload.instruments());
-        choice = new WeightedChoice(weights(popularity, WeightedChoice.zipf(workload.accounts(), ACCOUNT_SKEW)));
+        choice = new WeightedChoice(weights(popularity, WeightedChoice.zipf(workload.accounts(), workload.accountSkew())));
     }
 
     private int[] shifted(int[] ids, int highest) {

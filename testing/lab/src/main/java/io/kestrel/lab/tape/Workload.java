@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
  * @param rate requests in each second after the ramp
  * @param rampSeconds how many of the first {@code seconds} climb evenly from nothing to the rate
  * @param hot whether instrument 1 gets 90% of the new orders
+ * @param accountSkew within an instrument, the k-th account gets orders in proportion to 1/k to this power
  */
 public record Workload(
         Mix mix,
@@ -19,9 +20,11 @@ public record Workload(
         int accounts,
         boolean hot,
         long seed,
-        Surge surge) {
+        Surge surge,
+        double accountSkew) {
     public static final int MAX_INSTRUMENTS = 100_000;
     public static final int MAX_ACCOUNTS = 4_000_000;
+    public static final double USUAL_ACCOUNT_SKEW = 0.7;
 
     /** What traders do. Each number is a share of the requests, in thousandths; passive orders make up the rest. */
     public enum Mix {
@@ -64,11 +67,15 @@ public record Workload(
 
     public Workload(
             Mix mix, int rate, int seconds, int rampSeconds, int instruments, int accounts, boolean hot, long seed) {
-        this(mix, rate, seconds, rampSeconds, instruments, accounts, hot, seed, Surge.NONE);
+        this(mix, rate, seconds, rampSeconds, instruments, accounts, hot, seed, Surge.NONE, USUAL_ACCOUNT_SKEW);
     }
 
     public Workload with(Surge added) {
-        return new Workload(mix, rate, seconds, rampSeconds, instruments, accounts, hot, seed, added);
+        return new Workload(mix, rate, seconds, rampSeconds, instruments, accounts, hot, seed, added, accountSkew);
+    }
+
+    public Workload withAccountSkew(double skew) {
+        return new Workload(mix, rate, seconds, rampSeconds, instruments, accounts, hot, seed, surge, skew);
     }
 
     /** Requests that are due in a second, counted from 0. */

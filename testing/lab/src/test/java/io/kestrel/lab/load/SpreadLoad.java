@@ -19,6 +19,12 @@ record SpreadLoad(Cluster cluster, InetSocketAddress recorder, int shares, int t
     static final Funding FUNDING = new Funding(1_000_000_000_000L, 1_000_000_000L);
     static final long US_PER_SECOND = 1_000_000;
 
+    /**
+     * Requests are sent at the next multiple of this, and the delay counts as their wait. A tunnel that drops packets
+     * would otherwise be the limit.
+     */
+    static final int BATCH_US = Integer.getInteger("batch.us", 1);
+
     public static void main(String[] arguments) throws IOException {
         try (Cluster cluster = Cluster.open(Path.of(arguments[0]))) {
             Workload workload = new Workload(
@@ -27,9 +33,10 @@ record SpreadLoad(Cluster cluster, InetSocketAddress recorder, int shares, int t
                     Integer.parseInt(arguments[8]),
                     Integer.parseInt(arguments[9]),
                     cluster.config().instruments(),
-                    cluster.config().accounts(),
+                    Integer.getInteger("traders", cluster.config().accounts()),
                     false,
-                    Long.parseLong(arguments[10]));
+                    Long.parseLong(arguments[10]))
+.withAccountSkew(Double.parseDouble(System.getProperty("account.skew", "" + Workload.USUAL_ACCOUNT_SKEW)));
             SpreadLoad load = new SpreadLoad(
                     cluster,
                     new InetSocketAddress(arguments[1], Integer.parseInt(arguments[2])),

@@ -50,7 +50,8 @@ record SpreadPlayer(SpreadLoad load, int share) {
         Generator.bySecond(load.workload()).forEachRemaining(second -> {
             for (int row = 0; row < second.rows(); row++) {
                 if (load.shareOf(second.account(row)) == share) {
-                    own.add(second.dueUs(row), second.get(row, request));
+                    long batch = (second.dueUs(row) + SpreadLoad.BATCH_US - 1) / SpreadLoad.BATCH_US;
+                    own.add(batch * SpreadLoad.BATCH_US, second.get(row, request));
                 }
             }
         });
