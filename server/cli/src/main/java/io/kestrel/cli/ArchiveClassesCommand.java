@@ -53,7 +53,7 @@ final class ArchiveClassesCommand implements Callable<Integer> {
             }
             startKafkasClients();
             loadByName();
-            WarmUp.run(folder, "oms", Duration.ZERO, () -> false);
+            WarmUp.run(folder, "oms", false, Duration.ZERO, () -> false);
         } finally {
             IoUtil.delete(folder.toFile(), true);
         }

@@ -21,7 +21,8 @@ final class PracticeFlow {
     Request next(int account, long number) {
         int roll = random.nextInt(1_000);
         request.action = number == 1 ? Action.NEW : actionFor(roll);
-        request.instrument = account % INSTRUMENTS + 1;
+        // Neighbours are in different groups, if there are two, and trade with each other.
+        request.instrument = account / 2 % INSTRUMENTS + 1;
         request.target = request.hasTarget() ? Math.max(1, number - 1 - random.nextInt(RECENT_REQUESTS)) : 0;
         request.quantity = 1L + random.nextInt(request.action == Action.REDUCE ? MAX_LOTS / 10 : MAX_LOTS);
         request.buy = random.nextBoolean();

@@ -49,6 +49,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,6 @@ final class PracticeVenue implements Closeable {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(2);
     private static final String CONSUMER = "practice";
-    private static final String RESULTS = Streams.results(1);
     private static final String TRADES = Streams.trades(1);
     private static final int HANDOVER_REQUESTS = 100;
     private static final int TEXT_TRADERS = 12;
@@ -88,13 +88,17 @@ final class PracticeVenue implements Closeable {
     private final PracticeFlow textFlow = new PracticeFlow();
     private long lastTradeId;
 
-    /** The group of {@code kind} has three members, and the others one. All files go in {@code folder}. */
-    PracticeVenue(Path folder, String kind) throws IOException {
+    /**
+     * The first group of {@code kind} has three members, and the others one. All files go in {@code folder}.
+     *
+     * @param groups how many there are of order management, and of matching
+     */
+    PracticeVenue(Path folder, String kind, int groups) throws IOException {
         try {
             // The kernel picks a port on one loopback address, and holding it keeps others off its twins on the next.
             int port = own(new ServerSocket(0, 1, InetAddress.getByName("127.0.3.1")))
                     .getLocalPort();
-            config = ClusterConfig.of(UUID.randomUUID().toString(), 0, 0, TUNING, nodes(folder, kind + "-1", port));
+            config = ClusterConfig.of(UUID.randomUUID().toString(), 0, 0, TUNING, nodes(folder, kind + "-1", groups, port));
             ownGroup = config.members(kind + "-1");
             for (NodeConfig node : config.nodes()) {
                 if (node.isReplica()) {
@@ -109,7 +113,9 @@ final class PracticeVenue implements Closeable {
             connections = new Connections(key(Scope.ADMIN, Identity.RECOVERY.subject()), Tls.NONE);
             own(connections::close);
             bus = connections.bus(stream -> config.members("bus-1"));
-            openMarket();
+            for (int group = 1; group <= groups; group++) {
+openMarket(group, groups);
+}
             trades = bus.read(TRADES, Chain.after(0));
             traders = loop.call(() -> {
                 var made = new PracticeTraders(
@@ -216,9 +222,13 @@ final class PracticeVenue implements Closeable {
         }
     }
 
-    private static List<NodeConfig> nodes(Path folder, String ownGroup, int port) {
+    private static List<NodeConfig> nodes(Path folder, String ownGroup, int groups, int port) {
+        List<String> names = new ArrayList<>(List.of("bus-1", NodeConfig.GATEWAY));
+        for (int group = groups; group >= 1; group--) {
+            names.addAll(0, List.of("oms-" + group, "matching-" + group));
+        }
         List<NodeConfig> nodes = new ArrayList<>();
-        for (String group : List.of("oms-1", "matching-1", "bus-1", NodeConfig.GATEWAY)) {
+        for (String group : names) {
             for (int i = 0; i < (group.equals(ownGroup) ? 3 : 1); i++) {
                 String name = group + "-" + (char) ('a' + i);
                 Address address = new Address("127.0.3." + (nodes.size() + 2), port);
@@ -252,24 +262,27 @@ final class PracticeVenue implements Closeable {
         }
     }
 
-    private void openMarket() {
-        bus.call(new BusCall.Register(RESULTS, "oms-1"), PATIENCE);
-        bus.call(new BusCall.Register(TRADES, CONSUMER), PATIENCE);
+    private void openMarket(int omsGroup, int groups) {
+        for (int matching = 1; matching <= groups; matching++) {
+            bus.call(new BusCall.Register(Streams.results(matching), "oms-" + omsGroup), PATIENCE);
+        }
+        bus.call(new BusCall.Register(Streams.trades(omsGroup), CONSUMER), PATIENCE);
         List<Instrument> instruments = new ArrayList<>();
         List<OmsChange.Movement> deposits = new ArrayList<>();
         for (int asset = 0; asset <= PracticeFlow.INSTRUMENTS; asset++) {
             if (asset > 0) {
-                instruments.add(new Instrument(asset, "I" + asset, "1", "1", 1));
+                instruments.add(new Instrument(asset, "I" + asset, "1", "1", 1 + asset % groups));
             }
-            for (int account = 1; account <= ACCOUNTS; account++) {
+            for (int account = omsGroup; account <= ACCOUNTS; account += groups) {
                 deposits.add(new OmsChange.Movement(account, asset, FUNDS));
             }
         }
-        OmsClient oms = connections.oms(config.members("oms-1"));
+        List<OmsClient> all = IntStream.rangeClosed(1, groups).mapToObj(group -> connections.oms(config.members("oms-" + group))).toList();
+        OmsClient oms = all.get(omsGroup - 1);
         oms.change(new OmsChange.ListInstruments(instruments));
-        oms.change(new OmsChange.SetSupplyCap(Long.MAX_VALUE));
-        oms.change(new OmsChange.AddAccounts(new AccountRange(1, ACCOUNTS, 1)));
-        oms.change(new OmsChange.Transfer(CONSUMER, deposits));
+        oms.change(new OmsChange.SetSupplyCap(Long.MAX_VALUE / groups));
+        oms.change(new OmsChange.AddAccounts(new AccountRange(omsGroup, ACCOUNTS, groups)));
+        oms.transfer(new OmsChange.Transfer(CONSUMER + omsGroup, deposits), all);
     }
 
     private EventLoop newLoop(String name) {

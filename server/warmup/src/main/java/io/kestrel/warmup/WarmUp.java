@@ -38,14 +38,15 @@ public final class WarmUp {
      * Trades through a failover, and then until the compilers are all but idle or {@code limit} has passed.
      *
      * @param kind that of the node's group. A gateway's failovers are those of order management, and it also has FIX and WebSocket traders
+     * @param severalGroups whether the real cluster has more than one of order management or of matching, which takes other code
      * @param nodeIsBusy whether to leave the processor to real work, which has its own code compiled
      * @return how many trades were made
      * @throws KestrelException if the practice has failed, which does the node no harm
      */
-    public static long run(Path folder, String kind, Duration limit, BooleanSupplier nodeIsBusy) throws IOException {
+    public static long run(Path folder, String kind, boolean severalGroups, Duration limit, BooleanSupplier nodeIsBusy) throws IOException {
         long endNs = System.nanoTime() + limit.toNanos();
         boolean gateway = kind.equals(NodeConfig.GATEWAY);
-        try (PracticeVenue venue = new PracticeVenue(folder, gateway ? "oms" : kind)) {
+        try (PracticeVenue venue = new PracticeVenue(folder, gateway ? "oms" : kind, severalGroups ? 2 : 1)) {
             venue.trade(FIRST_REQUESTS);
             venue.failOver(FIRST_REQUESTS);
             if (gateway) {

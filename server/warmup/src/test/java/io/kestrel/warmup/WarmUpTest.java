@@ -21,12 +21,20 @@ class WarmUpTest {
     @ParameterizedTest
     @ValueSource(strings = {"matching", "bus", "gateway"})
     void tradesThroughAFailover(String kind) throws IOException {
-        assertThat(WarmUp.run(folder, kind, Duration.ZERO, () -> false)).isPositive();
+        assertThat(WarmUp.run(folder, kind, false, Duration.ZERO, () -> false)).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oms", "gateway"})
+    void tradesWithSecondGroupsIfTheClusterHasSeveral(String kind) throws IOException {
+        assertThat(WarmUp.run(folder, kind, true, Duration.ZERO, () -> false)).isPositive();
+        assertThat(folder.resolve("oms-2-a")).isNotEmptyDirectory();
+        assertThat(folder.resolve("matching-2-a")).isNotEmptyDirectory();
     }
 
     @Test
     void aVenueGoesOnTradingOnceItsCrashedLeaderIsBackAndLeads() throws IOException {
-        try (PracticeVenue venue = new PracticeVenue(folder, "oms")) {
+        try (PracticeVenue venue = new PracticeVenue(folder, "oms", 1)) {
             venue.failOver(100);
             venue.handBack();
             long before = venue.trades();
@@ -41,7 +49,7 @@ class WarmUpTest {
     void aVenueThatCannotStartSaysWhy() throws IOException {
         Files.createFile(folder.resolve("bus-1-a"));
 
-        assertThatThrownBy(() -> WarmUp.run(folder, "oms", Duration.ZERO, () -> false))
+        assertThatThrownBy(() -> WarmUp.run(folder, "oms", false, Duration.ZERO, () -> false))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("bus-1-a");
     }

@@ -31,6 +31,7 @@ final class Warming {
     private final Consumer<String> log;
     private final Path folder;
     private final WarmUpPlan plan;
+    private final boolean severalGroups;
     private long lookedNs = System.nanoTime();
     private long workedNs;
     private boolean busy;
@@ -39,6 +40,7 @@ final class Warming {
     Warming(Cluster cluster, NodeConfig node, Consumer<String> log) throws IOException {
         this.node = node;
         this.log = log;
+        severalGroups = cluster.config().groups("oms") > 1 || cluster.config().groups("matching") > 1;
         folder = cluster.process(node.name()).warmUpFolder();
         IoUtil.delete(folder.toFile(), true);
         boolean hasRoom = folder.toFile().getParentFile().getUsableSpace() >= LEAST_FREE_BYTES;
@@ -62,7 +64,7 @@ final class Warming {
         try {
             String kind = node.isReplica() ? Streams.kind(node.group()) : node.group();
 
-            long trades = WarmUp.run(folder, kind, plan.limit(), this::isBusy);
+            long trades = WarmUp.run(folder, kind, severalGroups, plan.limit(), this::isBusy);
             if (plan == WarmUpPlan.FULL) {
                 Memory.readyForGrowth(GROWING_ARRAYS.getOrDefault(kind, 0));
             }
