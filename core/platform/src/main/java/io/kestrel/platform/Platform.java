@@ -21,6 +21,11 @@ public interface Platform {
         return ThreadTimes.UNKNOWN;
     }
 
+    /** What the kernel has counted for the whole machine. It may take some tens of microseconds. */
+    default HostTimes hostTimes() {
+        return HostTimes.UNKNOWN;
+    }
+
     RandomGenerator random();
 
     Network network();

@@ -1,10 +1,11 @@
 package io.kestrel.platform;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 
 /**
  * How much of the processor time that a loop wants it gets. Unlike its load, that does not depend on its role, so it says whether
- * another process would do the same work sooner.
+ * another process would do the same work sooner. What a virtual machine's host withholds counts too.
  */
 public final class ProcessorShare {
     private static final long WINDOW_NS = 250_000_000;
@@ -15,6 +16,14 @@ public final class ProcessorShare {
     /** On a host that is crowded for all alike, members' shares differ by up to half. See journal/slow-nodes.md. */
     private static final int TIMES_BETTER = 3;
 
+    /** A host often withholds much for a second, and then no more. */
+    private static final int HOST_WINDOWS = 6;
+
+    /** Order management's leader then carried under half as much. See journal/scale-out.md. */
+    private static final int MOST_POOR_HOST_PERCENT = 65;
+
+    private static final int BETTER_HOST_BY_PERCENT = 20;
+
     private record Window(long lengthNs, long runNs, long waitNs) {
         boolean isStarved() {
             return 5 * waitNs >= 2 * lengthNs && TIMES_BETTER * percentOf(runNs, waitNs) <= 100;
@@ -23,6 +32,13 @@ public final class ProcessorShare {
 
     private final Platform platform;
     private final ArrayDeque<Window> windows = new ArrayDeque<>();
+
+    /** How much of its time the machine was given in each of the latest windows. */
+    private final ArrayDeque<Integer> hostPercents = new ArrayDeque<>();
+
+    private HostTimes hostTimes = HostTimes.UNKNOWN;
+    private int hostPercent = 100;
+    private boolean poorHost;
     private ThreadTimes times = ThreadTimes.UNKNOWN;
     private long readNs;
     private int percent;
@@ -33,10 +49,13 @@ public final class ProcessorShare {
         this.readNs = platform.nanoTime();
     }
 
-    /** Whether a process with that {@link #percent} does much better than this one has done at its best of late. */
+    /**
+     * Whether a process with that {@link #percent} does much better than this one has done at its best of late. No percent is
+     * above its own host's, so one on the same machine never seems to have a better host.
+     */
     public boolean isOutdoneBy(int otherPercent) {
-        return windows.stream()
-                .allMatch(window -> TIMES_BETTER * percentOf(window.runNs, window.waitNs) <= otherPercent);
+        return (poorHost && otherPercent >= Collections.max(hostPercents) + BETTER_HOST_BY_PERCENT)
+                || windows.stream().allMatch(window -> TIMES_BETTER * onThisHost(percentOf(window.runNs, window.waitNs)) <= otherPercent);
     }
 
     /** Returns whether it has taken a new reading. */
@@ -53,9 +72,10 @@ public final class ProcessorShare {
         }
         times = later;
         readNs = nowNs;
-        percent = percentOf(
+        readHost();
+        percent = onThisHost(percentOf(
                 windows.stream().mapToLong(Window::runNs).sum(),
-                windows.stream().mapToLong(Window::waitNs).sum());
+                windows.stream().mapToLong(Window::waitNs).sum()));
         starved = windows.size() == WINDOWS && windows.stream().allMatch(Window::isStarved);
         return true;
     }
@@ -65,13 +85,30 @@ public final class ProcessorShare {
         return percent;
     }
 
-    /** Whether the loop keeps spending much of its time waiting for a processor, and gets a third of one at most. */
+    /** Whether the loop keeps spending much of its time waiting for a processor, and gets a third of one at most, or its host keeps withholding much. */
     public boolean isStarved() {
-        return starved;
+        return starved || poorHost;
     }
 
     public String describe() {
-        return "it gets " + percent + "% of the processor time that it wants";
+        return "it gets " + percent + "% of the processor time that it wants" + (poorHost ? ", and its host withholds " + (100 - hostPercent) + "%" : "");
+    }
+
+    private void readHost() {
+        HostTimes later = platform.hostTimes();
+        if (!hostTimes.equals(HostTimes.UNKNOWN) && later.given() > hostTimes.given()) {
+            hostPercents.addFirst(percentOf(later.given() - hostTimes.given(), Math.max(0, later.withheld() - hostTimes.withheld())));
+        }
+        if (hostPercents.size() > HOST_WINDOWS) {
+            hostPercents.removeLast();
+        }
+        hostTimes = later;
+        hostPercent = (int) hostPercents.stream().limit(WINDOWS).mapToInt(given -> given).average().orElse(100);
+        poorHost = hostPercents.size() == HOST_WINDOWS && Collections.max(hostPercents) <= MOST_POOR_HOST_PERCENT;
+    }
+
+    private int onThisHost(int loopPercent) {
+        return loopPercent == 0 ? 0 : Math.max(1, loopPercent * hostPercent / 100);
     }
 
     private static int percentOf(long runNs, long waitNs) {

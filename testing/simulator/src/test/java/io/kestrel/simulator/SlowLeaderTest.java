@@ -31,6 +31,40 @@ class SlowLeaderTest {
     }
 
     @Test
+    void oneWhoseHostWithholdsHalfItsTimeGivesWayToAFollowerOnABetterHost() {
+        SimReplica slow = scenario.awaitLeader("oms-1");
+        SimReplica quick = scenario.peersOf(slow).get(1);
+        slow.host().setWithheldPercent(50);
+        scenario.peersOf(slow).get(0).host().setWithheldPercent(40);
+        quick.host().setWithheldPercent(10);
+        quick.host().setProcessorPercent(80);
+
+        scenario.waitSeconds(2);
+
+        assertThat(quick.hasRole("leader")).isTrue();
+        assertThat(scenario.statusOf(slow).remark()).contains("gave way", "its host withholds 50%");
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aHostThatWithholdsFromAllOrForASecondMovesNoLead() {
+        SimReplica leader = scenario.awaitLeader("oms-1");
+        long term = scenario.statusOf(leader).term();
+        leader.host().setWithheldPercent(70);
+        scenario.waitSeconds(1);
+        leader.host().setWithheldPercent(0);
+        scenario.waitSeconds(1);
+
+        for (int percent : new int[] {50, 0}) {
+            leader.host().setWithheldPercent(percent);
+            scenario.peersOf(leader).forEach(peer -> peer.host().setWithheldPercent(percent));
+            scenario.waitSeconds(3);
+        }
+
+        assertThat(scenario.statusOf(leader).term()).isEqualTo(term);
+    }
+
+    @Test
     void neitherAShortageThatAllShareNorABriefOneMovesTheLead() {
         SimReplica leader = scenario.awaitLeader("oms-1");
         long term = scenario.statusOf(leader).term();

@@ -7,6 +7,7 @@ import io.kestrel.platform.ComputeWorker;
 import io.kestrel.platform.DutyCycle;
 import io.kestrel.platform.Network;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.HostTimes;
 import io.kestrel.platform.ThreadTimes;
 import io.kestrel.platform.Worker;
 import io.kestrel.platform.real.cores.NativeThreads;
@@ -289,6 +290,11 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     @Override
     public ThreadTimes loopTimes() {
         return NativeThreads.ownTimes();
+    }
+
+    @Override
+    public HostTimes hostTimes() {
+        return NativeThreads.hostTimes();
     }
 
     @Override

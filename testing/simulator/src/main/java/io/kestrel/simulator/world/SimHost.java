@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scratchpad;
+import io.kestrel.platform.HostTimes;
 import io.kestrel.platform.ThreadTimes;
 import java.io.IOException;
 import java.util.List;
@@ -36,6 +37,9 @@ public final class SimHost {
     private ThreadTimes counted = new ThreadTimes(1, 0);
     private long countedNs;
     private int processorPercent = 100;
+    private HostTimes hostCounted = new HostTimes(1, 0);
+    private long hostCountedNs;
+    private int withheldPercent;
     private long clockOriginNs;
     private long wallOffsetMillis = FIRST_EPOCH_MILLIS;
     private boolean clockHasJumped;
@@ -191,6 +195,20 @@ public final class SimHost {
         long sinceNs = world.nowNs() - countedNs;
         long runNs = sinceNs * processorPercent / 100;
         return new ThreadTimes(counted.runNs() + runNs, counted.waitNs() + sinceNs - runNs);
+    }
+
+    /** Has the kernel count this part of the machine's time as withheld by its host. That alone slows nothing. */
+    public void setWithheldPercent(int percent) {
+        note("has " + percent + "% of its time withheld");
+        hostCounted = hostTimes();
+        hostCountedNs = world.nowNs();
+        withheldPercent = percent;
+    }
+
+    HostTimes hostTimes() {
+        long sinceNs = world.nowNs() - hostCountedNs;
+        long withheldNs = sinceNs * withheldPercent / 100;
+        return new HostTimes(hostCounted.given() + sinceNs - withheldNs, hostCounted.withheld() + withheldNs);
     }
 
     /** Makes the turn that is under way take this much longer. */

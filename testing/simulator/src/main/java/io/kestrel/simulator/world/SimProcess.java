@@ -8,6 +8,7 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.Network;
 import io.kestrel.platform.Platform;
+import io.kestrel.platform.HostTimes;
 import io.kestrel.platform.ThreadTimes;
 import io.kestrel.platform.Worker;
 import java.io.IOException;
@@ -73,6 +74,11 @@ final class SimProcess implements Platform, Network {
     @Override
     public ThreadTimes loopTimes() {
         return host.loopTimes();
+    }
+
+    @Override
+    public HostTimes hostTimes() {
+        return host.hostTimes();
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.kestrel.platform.real.cores;
 
+import io.kestrel.platform.HostTimes;
 import io.kestrel.platform.ThreadTimes;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +34,16 @@ public final class NativeThreads {
 
     public static ThreadTimes ownTimes() {
         return timesIn("/proc/thread-self");
+    }
+
+    public static HostTimes hostTimes() {
+        try (BufferedReader lines = Files.newBufferedReader(Path.of("/proc/stat"))) {
+            String first = lines.readLine();
+            // A container may mask the file with an empty one.
+            return first == null ? HostTimes.UNKNOWN : HostTimes.parse(first);
+        } catch (IOException e) {
+            return HostTimes.UNKNOWN;
+        }
     }
 
     static ThreadTimes timesOf(int thread) {
