@@ -315,6 +315,9 @@ public final class Node {
             rules.poll(nowNs);
             roll.poll(nowNs);
             program.lookAtMachine(nowNs, lead.isHeld());
+            if (port.awaitsRest()) {
+                port.poll(nowNs, true);
+            }
         }
     }
 
@@ -341,7 +344,7 @@ public final class Node {
 
         buffers.poll(nowNs);
         repairer.poll(nowNs);
-        more |= port.poll(nowNs);
+        more |= port.poll(nowNs, replica.isMachineAtRest());
         return more;
     }
 
@@ -365,7 +368,9 @@ public final class Node {
                     requests.onFence(session, fence);
                 }
             } else if (message instanceof NodeMessage.Call call) {
-                if (lateCopies.admits(session, call)) {
+                if (call.query() && !replica.isMachineAtRest()) {
+                    session.deferCall(call, kept -> onMessage(session, kept));
+                } else if (lateCopies.admits(session, call)) {
                     requests.onCall(session, call);
                 }
 

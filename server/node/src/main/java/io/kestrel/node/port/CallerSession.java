@@ -150,7 +150,17 @@ public final class CallerSession {
         heldBack = false;
     }
 
-    /** Has a confirmed query answered in the key's own time. */
+    /** Has a query that has just come passed on once the machine is at rest, since vetting it reads the machine too. */
+    public void deferCall(NodeMessage.Call call, Consumer<NodeMessage.Call> handler) {
+        var kept = new NodeMessage.Call(call.call(), call.query(), Writer.copyOf(call.body()));
+        charge(kept.body().capacity());
+        deferQuery(() -> {
+            onAnswered(kept.body().capacity());
+            handler.accept(kept);
+        });
+    }
+
+    /** Has a confirmed query answered in the key's own time, with the machine at rest. */
     public void deferQuery(Runnable answer) {
         queries.add(answer);
         queue();
@@ -177,9 +187,9 @@ public final class CallerSession {
         heldBytes = 0;
     }
 
-    boolean canWork() {
+    boolean canWork(boolean machineAtRest) {
         return heldBytes < WINDOW_BYTES
-                && (!queries.isEmpty() || frames.isEmpty() || (!heldBack && unansweredBytes < WINDOW_BYTES));
+                && (queries.isEmpty() ? frames.isEmpty() || (!heldBack && unansweredBytes < WINDOW_BYTES) : machineAtRest);
     }
 
     /** Does one job, and returns an estimate of its cost. */

@@ -63,10 +63,10 @@ public final class KeyShare {
 
     /** The next link that can go on, which the caller must queue again if it has more. */
     @Nullable
-    CallerSession takeTurn() {
+    CallerSession takeTurn(boolean machineAtRest) {
         for (int left = due.size(); left > 0; left--) {
             CallerSession session = due.remove();
-            if (session.canWork()) {
+            if (session.canWork(machineAtRest)) {
                 return session;
             }
             due.add(session);

@@ -12,6 +12,8 @@ import java.util.function.LongSupplier;
 /**
  * Does the work that is no part of an order's path: every query, and whatever else comes with a key that is not a node's.
  * It gets a short slice at the end of each turn, and while the log moves only a fifth of the time. Keys take turns.
+ *
+ * <p>A query needs the machine, which a busy node has always lent out again by then. So it waits for the next rest, and the loop does not.
  */
 final class KeyShares {
     private static final long SLICE_NS = 100_000;
@@ -29,6 +31,7 @@ final class KeyShares {
     private final Allowance time;
     private long appliedIndex;
     private long movedNs;
+    private boolean awaitsRest;
 
     KeyShares(Platform platform, LongSupplier applied) {
         this.platform = platform;
@@ -52,7 +55,7 @@ final class KeyShares {
     }
 
     /** Returns whether anything was done, after which the loop should not rest. */
-    boolean poll(long nowNs) {
+    boolean poll(long nowNs, boolean machineAtRest) {
         if (appliedIndex != applied.getAsLong()) {
             appliedIndex = applied.getAsLong();
             movedNs = nowNs;
@@ -62,7 +65,7 @@ final class KeyShares {
         for (int passed = 0; passed < turns.size() && workedNs < SLICE_NS && !(yields && time.isSpent(nowNs)); ) {
             KeyShare share = turns.remove();
             CallerSession session =
-                    (yields && !share.hasTime(nowNs)) || share.isSwamped(nowNs) ? null : share.takeTurn();
+                    (yields && !share.hasTime(nowNs)) || share.isSwamped(nowNs) ? null : share.takeTurn(machineAtRest);
             if (session == null) {
                 passed++;
             } else {
@@ -81,7 +84,12 @@ final class KeyShares {
                 turns.add(share);
             }
         }
+        awaitsRest = !machineAtRest && !turns.isEmpty();
         return workedNs > 0;
+    }
+
+    boolean awaitsRest() {
+        return awaitsRest;
     }
 
     /** The clock misses what a job leaves for later, such as sending and replicating, so its sizes count too. */

@@ -63,7 +63,7 @@ public final class NodePort implements Link.Listener {
     }
 
     /** Runs last in a turn, so that orders go first. Returns whether work is left. */
-    public boolean poll(long nowNs) {
+    public boolean poll(long nowNs, boolean machineAtRest) {
         if (revocations.poll(nowNs)) {
             for (CallerSession session : sessions.values()) {
                 session.release();
@@ -72,7 +72,12 @@ public final class NodePort implements Link.Listener {
                 }
             }
         }
-        return shares.poll(nowNs);
+        return shares.poll(nowNs, machineAtRest);
+    }
+
+    /** Whether to {@link #poll} again before the machine is next lent out. */
+    public boolean awaitsRest() {
+        return shares.awaitsRest();
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Tls;
+import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.Writer;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,29 @@ class WaitingFramesTest {
 
             kept.forEach(CallerSession::onClosed);
             assertThat(flood(shares)).hasSameSizeAs(kept);
+        }
+    }
+
+    @Test
+    void aQueryWaitsForTheMachinesRestAndHoldsUpNoOtherLink() {
+        try (EventLoop loop = EventLoop.client("node", Tls.NONE, failure -> {})) {
+            KeyShares shares = new KeyShares(loop, () -> 0);
+            List<String> done = new ArrayList<>();
+            CallerSession asking = new CallerSession(new ReadersLink(), new Writer(), shares);
+            CallerSession other = new CallerSession(new ReadersLink(), new Writer(), shares);
+            UnsafeBuffer body = new UnsafeBuffer(new byte[] {7});
+            asking.deferCall(new NodeMessage.Call(1, true, body), call -> done.add("query " + call.body().getByte(0)));
+            other.defer(body, frame -> done.add("frame"));
+            body.putByte(0, (byte) 8);
+
+            shares.poll(loop.nanoTime(), false);
+            assertThat(done).containsExactly("frame");
+            assertThat(shares.awaitsRest()).isTrue();
+
+            shares.poll(loop.nanoTime(), true);
+            assertThat(done).containsExactly("frame", "query 7");
+            assertThat(shares.awaitsRest()).isFalse();
+            assertThat(asking.unansweredBytes).isZero();
         }
     }
 
