@@ -9,7 +9,11 @@ public record HostTimes(long given, long withheld) {
 
     /** Reads the first line of Linux's {@code /proc/stat}, whose eighth count is the time withheld. */
     public static HostTimes parse(String line) {
-        long[] counts = Stream.of(line.split(" +", -1)).skip(1).limit(8).mapToLong(Long::parseLong).toArray();
+        long[] counts = Stream.of(line.split(" +", -1))
+                .skip(1)
+                .limit(8)
+                .mapToLong(Long::parseLong)
+                .toArray();
         return new HostTimes(Arrays.stream(counts, 0, 7).sum(), counts[7]);
     }
 }

@@ -49,13 +49,15 @@ public final class ProcessorShare {
         this.readNs = platform.nanoTime();
     }
 
-    /**
-     * Whether a process with that {@link #percent} does much better than this one has done at its best of late. No percent is
-     * above its own host's, so one on the same machine never seems to have a better host.
-     */
+    /** Whether a process with that {@link #percent} does much better than this one has done at its best of late. */
     public boolean isOutdoneBy(int otherPercent) {
-        return (poorHost && otherPercent >= Collections.max(hostPercents) + BETTER_HOST_BY_PERCENT)
-                || windows.stream().allMatch(window -> TIMES_BETTER * onThisHost(percentOf(window.runNs, window.waitNs)) <= otherPercent);
+        return windows.stream()
+                .allMatch(window -> TIMES_BETTER * onThisHost(percentOf(window.runNs, window.waitNs)) <= otherPercent);
+    }
+
+    /** No {@link #percent} is above its own host's, so a process on the same machine never seems to have a better host. */
+    public boolean hasPoorerHostThan(int otherPercent) {
+        return poorHost && otherPercent >= Collections.max(hostPercents) + BETTER_HOST_BY_PERCENT;
     }
 
     /** Returns whether it has taken a new reading. */
@@ -85,25 +87,36 @@ public final class ProcessorShare {
         return percent;
     }
 
-    /** Whether the loop keeps spending much of its time waiting for a processor, and gets a third of one at most, or its host keeps withholding much. */
+    /** Whether the loop keeps spending much of its time waiting for a processor, and gets a third of one at most. */
     public boolean isStarved() {
-        return starved || poorHost;
+        return starved;
+    }
+
+    /** Whether the machine's host keeps withholding over a third of its time. */
+    public boolean hasPoorHost() {
+        return poorHost;
     }
 
     public String describe() {
-        return "it gets " + percent + "% of the processor time that it wants" + (poorHost ? ", and its host withholds " + (100 - hostPercent) + "%" : "");
+        return "it gets " + percent + "% of the processor time that it wants"
+                + (poorHost ? ", and its host withholds " + (100 - hostPercent) + "%" : "");
     }
 
     private void readHost() {
         HostTimes later = platform.hostTimes();
         if (!hostTimes.equals(HostTimes.UNKNOWN) && later.given() > hostTimes.given()) {
-            hostPercents.addFirst(percentOf(later.given() - hostTimes.given(), Math.max(0, later.withheld() - hostTimes.withheld())));
+            hostPercents.addFirst(
+                    percentOf(later.given() - hostTimes.given(), Math.max(0, later.withheld() - hostTimes.withheld())));
         }
         if (hostPercents.size() > HOST_WINDOWS) {
             hostPercents.removeLast();
         }
         hostTimes = later;
-        hostPercent = (int) hostPercents.stream().limit(WINDOWS).mapToInt(given -> given).average().orElse(100);
+        hostPercent = (int) hostPercents.stream()
+                .limit(WINDOWS)
+                .mapToInt(given -> given)
+                .average()
+                .orElse(100);
         poorHost = hostPercents.size() == HOST_WINDOWS && Collections.max(hostPercents) <= MOST_POOR_HOST_PERCENT;
     }
 

@@ -98,7 +98,8 @@ final class PracticeVenue implements Closeable {
             // The kernel picks a port on one loopback address, and holding it keeps others off its twins on the next.
             int port = own(new ServerSocket(0, 1, InetAddress.getByName("127.0.3.1")))
                     .getLocalPort();
-            config = ClusterConfig.of(UUID.randomUUID().toString(), 0, 0, TUNING, nodes(folder, kind + "-1", groups, port));
+            config = ClusterConfig.of(
+                    UUID.randomUUID().toString(), 0, 0, TUNING, nodes(folder, kind + "-1", groups, port));
             ownGroup = config.members(kind + "-1");
             for (NodeConfig node : config.nodes()) {
                 if (node.isReplica()) {
@@ -114,8 +115,8 @@ final class PracticeVenue implements Closeable {
             own(connections::close);
             bus = connections.bus(stream -> config.members("bus-1"));
             for (int group = 1; group <= groups; group++) {
-openMarket(group, groups);
-}
+                openMarket(group, groups);
+            }
             trades = bus.read(TRADES, Chain.after(0));
             traders = loop.call(() -> {
                 var made = new PracticeTraders(
@@ -277,7 +278,9 @@ openMarket(group, groups);
                 deposits.add(new OmsChange.Movement(account, asset, FUNDS));
             }
         }
-        List<OmsClient> all = IntStream.rangeClosed(1, groups).mapToObj(group -> connections.oms(config.members("oms-" + group))).toList();
+        List<OmsClient> all = IntStream.rangeClosed(1, groups)
+                .mapToObj(group -> connections.oms(config.members("oms-" + group)))
+                .toList();
         OmsClient oms = all.get(omsGroup - 1);
         oms.change(new OmsChange.ListInstruments(instruments));
         oms.change(new OmsChange.SetSupplyCap(Long.MAX_VALUE / groups));

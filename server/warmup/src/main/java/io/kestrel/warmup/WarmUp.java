@@ -43,7 +43,8 @@ public final class WarmUp {
      * @return how many trades were made
      * @throws KestrelException if the practice has failed, which does the node no harm
      */
-    public static long run(Path folder, String kind, boolean severalGroups, Duration limit, BooleanSupplier nodeIsBusy) throws IOException {
+    public static long run(Path folder, String kind, boolean severalGroups, Duration limit, BooleanSupplier nodeIsBusy)
+            throws IOException {
         long endNs = System.nanoTime() + limit.toNanos();
         boolean gateway = kind.equals(NodeConfig.GATEWAY);
         try (PracticeVenue venue = new PracticeVenue(folder, gateway ? "oms" : kind, severalGroups ? 2 : 1)) {

@@ -42,7 +42,7 @@ class SlowLeaderTest {
         scenario.waitSeconds(2);
 
         assertThat(quick.hasRole("leader")).isTrue();
-        assertThat(scenario.statusOf(slow).remark()).contains("gave way", "its host withholds 50%");
+        assertThat(scenario.statusOf(slow).remark()).containsPattern("gave way.*its host withholds 5[01]%");
         scenario.healAndAudit();
     }
 

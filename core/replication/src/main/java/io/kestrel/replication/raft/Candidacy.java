@@ -152,7 +152,7 @@ final class Candidacy {
         if (!leads && !gaveWay.isEmpty() && nowNs - gaveWayNs < EXPLAIN_NS) {
             return "gave way " + TimeUnit.NANOSECONDS.toSeconds(nowNs - gaveWayNs) + " s ago" + gaveWay;
         }
-        return stamina.share.isStarved() ? stamina.share.describe() : "";
+        return stamina.isShortOfTime() ? stamina.share.describe() : "";
     }
 
     Pressure ownDiskPressure() {

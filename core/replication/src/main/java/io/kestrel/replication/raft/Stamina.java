@@ -46,6 +46,14 @@ final class Stamina {
         return Math.max(1, Arrays.stream(applyingPercents).max().orElseThrow());
     }
 
+    boolean isShortOfTime() {
+        return share.isStarved() || share.hasPoorHost();
+    }
+
+    boolean getsMuchMoreTime(PeerMessage.Fitness follower) {
+        return share.isOutdoneBy(follower.processorPercent()) || share.hasPoorerHostThan(follower.processorPercent());
+    }
+
     boolean isLabouring() {
         return leastApplyingPercent() >= LABOURING_PERCENT;
     }

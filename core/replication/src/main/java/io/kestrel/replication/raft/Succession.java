@@ -218,9 +218,9 @@ final class Succession {
             giveWayTo(this::hasMuchLessToReplay, "this node has much to replay");
         } else if (disk != Pressure.NONE) {
             giveWayTo(follower -> follower.fitness.disk().compareTo(disk) < 0, "this node is short of room");
-        } else if (stamina.share.isStarved()) {
+        } else if (stamina.isShortOfTime()) {
             giveWayTo(
-                    follower -> isAbreast(follower) && stamina.share.isOutdoneBy(follower.fitness.processorPercent()),
+                    follower -> isAbreast(follower) && stamina.getsMuchMoreTime(follower.fitness),
                     "this node is short of processor time: " + stamina.share.describe());
         } else if (syncNs > timeoutNs / 2) {
             giveWayTo(

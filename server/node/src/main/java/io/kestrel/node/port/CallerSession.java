@@ -189,7 +189,9 @@ public final class CallerSession {
 
     boolean canWork(boolean machineAtRest) {
         return heldBytes < WINDOW_BYTES
-                && (queries.isEmpty() ? frames.isEmpty() || (!heldBack && unansweredBytes < WINDOW_BYTES) : machineAtRest);
+                && (queries.isEmpty()
+                        ? frames.isEmpty() || (!heldBack && unansweredBytes < WINDOW_BYTES)
+                        : machineAtRest);
     }
 
     /** Does one job, and returns an estimate of its cost. */

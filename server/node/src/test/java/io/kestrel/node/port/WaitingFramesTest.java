@@ -43,7 +43,9 @@ class WaitingFramesTest {
             CallerSession asking = new CallerSession(new ReadersLink(), new Writer(), shares);
             CallerSession other = new CallerSession(new ReadersLink(), new Writer(), shares);
             UnsafeBuffer body = new UnsafeBuffer(new byte[] {7});
-            asking.deferCall(new NodeMessage.Call(1, true, body), call -> done.add("query " + call.body().getByte(0)));
+            asking.deferCall(
+                    new NodeMessage.Call(1, true, body),
+                    call -> done.add("query " + call.body().getByte(0)));
             other.defer(body, frame -> done.add("frame"));
             body.putByte(0, (byte) 8);
 

@@ -48,7 +48,8 @@ final class Pairs {
         shifts = workload.mix() == Workload.Mix.SHIFTING ? SHIFTS : 1;
         accounts = shifted(pairs.stream().mapToInt(Pair::account).toArray(), workload.accounts());
         instruments = shifted(pairs.stream().mapToInt(Pair::instrument).toArray(), workload.instruments());
-        choice = new WeightedChoice(weights(popularity, WeightedChoice.zipf(workload.accounts(), workload.accountSkew())));
+        choice = new WeightedChoice(
+                weights(popularity, WeightedChoice.zipf(workload.accounts(), workload.accountSkew())));
     }
 
     private int[] shifted(int[] ids, int highest) {

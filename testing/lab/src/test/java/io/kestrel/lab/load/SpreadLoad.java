@@ -28,15 +28,16 @@ record SpreadLoad(Cluster cluster, InetSocketAddress recorder, int shares, int t
     public static void main(String[] arguments) throws IOException {
         try (Cluster cluster = Cluster.open(Path.of(arguments[0]))) {
             Workload workload = new Workload(
-                    Workload.Mix.valueOf(arguments[6].toUpperCase(Locale.ROOT)),
-                    Integer.parseInt(arguments[7]),
-                    Integer.parseInt(arguments[8]),
-                    Integer.parseInt(arguments[9]),
-                    cluster.config().instruments(),
-                    Integer.getInteger("traders", cluster.config().accounts()),
-                    false,
-                    Long.parseLong(arguments[10]))
-.withAccountSkew(Double.parseDouble(System.getProperty("account.skew", "" + Workload.USUAL_ACCOUNT_SKEW)));
+                            Workload.Mix.valueOf(arguments[6].toUpperCase(Locale.ROOT)),
+                            Integer.parseInt(arguments[7]),
+                            Integer.parseInt(arguments[8]),
+                            Integer.parseInt(arguments[9]),
+                            cluster.config().instruments(),
+                            Integer.getInteger("traders", cluster.config().accounts()),
+                            false,
+                            Long.parseLong(arguments[10]))
+                    .withAccountSkew(
+                            Double.parseDouble(System.getProperty("account.skew", "" + Workload.USUAL_ACCOUNT_SKEW)));
             SpreadLoad load = new SpreadLoad(
                     cluster,
                     new InetSocketAddress(arguments[1], Integer.parseInt(arguments[2])),

@@ -3,9 +3,9 @@ package io.kestrel.simulator.world;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.Disk;
+import io.kestrel.platform.HostTimes;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scratchpad;
-import io.kestrel.platform.HostTimes;
 import io.kestrel.platform.ThreadTimes;
 import java.io.IOException;
 import java.util.List;

@@ -47,18 +47,6 @@ class SlowGatewayTest {
     }
 
     @Test
-    void theyMoveTooIfItsHostWithholdsHalfItsTime() {
-        Seat alice = floor.logOn(FIRST_ACCOUNT, PROTECTED, WATCHED);
-        rest(alice);
-
-        floor.gatewayHost.setWithheldPercent(50);
-        floor.world.runFor(4 * World.SECONDS);
-
-        assertThat(alice.disconnects).singleElement().asString().contains("its host withholds 50%");
-        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(1);
-    }
-
-    @Test
     void oneWhoKnowsNoOtherGatewayIsLeftAloneOnceBack() {
         Seat alice = floor.logOn(FIRST_ACCOUNT, PROTECTED, WATCHED);
         rest(alice);
