@@ -13,10 +13,29 @@ Of a ledger's 2.9 us a row, half is SQLite's step, with the condition that each 
 | Option | Outcome |
 | --- | --- |
 | **Ranges of 131,072 IDs on up to 12 threads, each with its own connection** | 33.7 s became 15.7 on four crowded cores, for the same processor time. PostgreSQL gets 4 threads, as its connections are scarcer |
-| Fewer calls, by packing columns in SQL or with `json_array` | Not built. By the profile it saves a fifth to a half, and needs a second reader for SQLite alone |
+| **A span of 4,096 rows as one JSON text, on SQLite** | Half the processor time: see below |
 | Trusting what the mender has lately read | No. `verify` is there to read the rows now |
 
 The count of rows used to be one query over the whole table, and so one long transaction. Each range now counts its own.
+
+### One text for a span
+
+Processor time for a row, in ns, on a crowded host. The first six are three runs of a bare JDBC program on 400,000 rows.
+
+| Reading | Runs |
+| --- | --- |
+| A call for each value, and the condition that each is exact | 2,693; 2,359; 2,542 |
+| The same without SQLite's mutex | 2,341; 2,199; 2,184 |
+| Without the condition | 1,849; 1,769; 1,942 |
+| `json_array` for each row | 1,763; 1,590; 1,813 |
+| `jsonb_array` for each row | 2,346; 2,428; 2,286 |
+| **`group_concat` of those arrays** | 1,443; 1,206; 1,206 |
+| The ledger's own reading and encoding, before | 3,496; 3,191; 2,992 |
+| **The same now,** by turns with that, with the same checksum | 1,801; 1,445; 1,643 |
+
+We had expected the binary form to win. `concat_ws` was as quick as JSON, but leaves out a null, and cannot tell text from a number. JSON spells each value's type, so it needs no condition.
+The text is believed only up to the first row that is not all whole numbers in range and in order. The old query takes over there, so it still judges all damage, and reads 0.1.0's rows, which have nulls.
+One thing is weaker: a BLOB that somebody has forged to be the JSONB of the right number reads as that number.
 
 ## A statement
 

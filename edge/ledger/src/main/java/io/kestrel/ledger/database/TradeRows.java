@@ -50,22 +50,29 @@ final class TradeRows implements Rows {
                     + " OR (time_ms <> 0 AND taker_side IN ('buy', 'sell') AND auction IN (0, 1) AND "
                     + whole("time_ms", "buyer_request", "seller_request") + " AND " + small("generation") + "))";
 
+    private static final String VALUES = Column.namesOf(COLUMNS.subList(0, COLUMNS.size() - 1))
+            .replace("taker_side", "CASE taker_side WHEN 'buy' THEN 1 WHEN 'sell' THEN 0 END");
+
+    private static final String RANGE = "FROM trades WHERE oms_group = ? AND id > ? AND id <= ?";
+
     private static final int ROWS_AN_INSERT = 4096;
 
+    private final Connection connection;
+    private final boolean onSqlite;
     private final int omsGroup;
     private final BulkInsert insert;
     private final PreparedStatement select;
     private final Reader messages = new Reader();
     private final Reader message = new Reader();
     private final Trade trade = new Trade();
+    private final long[] values = new long[COLUMNS.size() - 1];
 
     TradeRows(Connection connection, Database database, int omsGroup) throws SQLException {
+        this.connection = connection;
+        this.onSqlite = database instanceof SqliteDatabase;
         this.omsGroup = omsGroup;
         insert = database.bulkInsert(connection, "trades", COLUMNS);
-        select = connection.prepareStatement("SELECT "
-                + Column.namesOf(COLUMNS.subList(0, COLUMNS.size() - 1))
-                        .replace("taker_side", "CASE taker_side WHEN 'buy' THEN 1 ELSE 0 END")
-                + " FROM trades WHERE oms_group = ? AND id > ? AND id <= ? AND " + EXACT + " ORDER BY id");
+        select = connection.prepareStatement("SELECT " + VALUES + " " + RANGE + " AND " + EXACT + " ORDER BY id");
     }
 
     @Override
@@ -90,14 +97,32 @@ final class TradeRows implements Rows {
 
     @Override
     public int encode(long afterId, long lastId, Writer out) throws SQLException {
-        int count = 0;
-        try (ResultSet row = Sql.bound(select, omsGroup, afterId, lastId).executeQuery()) {
+        int count = onSqlite ? encodeUsual(afterId, lastId, out) : 0;
+        try (ResultSet row =
+                Sql.bound(select, omsGroup, afterId + count, lastId).executeQuery()) {
             for (; row.next() && row.getLong(1) == afterId + count + 1; count++) {
-                read(row).write(out.beginMessage());
-                out.endMessage();
+                for (int column = 1; column < values.length; column++) {
+                    values[column] = row.getLong(column + 1);
+                }
+                encodeValues(out);
             }
         }
         return count;
+    }
+
+    /** Stops at the first row that is not plainly {@link #EXACT}, and leaves that to be judged by the query. */
+    private int encodeUsual(long afterId, long lastId, Writer out) throws SQLException {
+        WholeNumberRows rows = WholeNumberRows.select(connection, VALUES, RANGE, omsGroup, afterId, lastId);
+        int count = 0;
+        for (; rows.next(values) && values[0] == afterId + count + 1 && isUsual(); count++) {
+            encodeValues(out);
+        }
+        return count;
+    }
+
+    private boolean isUsual() {
+        long small = values[1] | values[3] | values[4] | values[5] | values[9];
+        return small >>> (Integer.SIZE - 1) == 0 && values[8] != 0 && values[15] >>> 1 == 0;
     }
 
     private static String whole(String... columns) {
@@ -134,22 +159,23 @@ final class TradeRows implements Rows {
     }
 
     @EveryField(of = Trade.class)
-    private Trade read(ResultSet row) throws SQLException {
-        trade.matchingGroup = row.getInt(2);
-        trade.resultId = row.getLong(3);
-        trade.instrument = row.getInt(4);
-        trade.buyer = row.getInt(5);
-        trade.seller = row.getInt(6);
-        trade.price = row.getLong(7);
-        trade.quantity = row.getLong(8);
-        trade.timeMs = row.getLong(9);
-        trade.generation = row.getInt(10);
-        trade.takerBuys = row.getInt(11) == 1;
-        trade.buyerRequest = row.getLong(12);
-        trade.sellerRequest = row.getLong(13);
-        trade.makerFee = row.getLong(14);
-        trade.takerFee = row.getLong(15);
-        trade.auction = row.getInt(16) == 1;
-        return trade;
+    private void encodeValues(Writer out) {
+        trade.matchingGroup = (int) values[1];
+        trade.resultId = values[2];
+        trade.instrument = (int) values[3];
+        trade.buyer = (int) values[4];
+        trade.seller = (int) values[5];
+        trade.price = values[6];
+        trade.quantity = values[7];
+        trade.timeMs = values[8];
+        trade.generation = (int) values[9];
+        trade.takerBuys = values[10] == 1;
+        trade.buyerRequest = values[11];
+        trade.sellerRequest = values[12];
+        trade.makerFee = values[13];
+        trade.takerFee = values[14];
+        trade.auction = values[15] == 1;
+        trade.write(out.beginMessage());
+        out.endMessage();
     }
 }

@@ -248,6 +248,27 @@ class SqliteTest extends MendingContract {
     }
 
     @Test
+    void soAreTheyInASpanThatIsReadAsOneText() throws SQLException {
+        postThrough(12_500);
+        for (String damage : List.of(
+                "price = price + 0.5",
+                "price = CAST(price AS BLOB)",
+                "buyer = buyer + 4294967296",
+                "instrument = instrument - 4294967296",
+                "auction = 2",
+                "taker_side = upper(taker_side)",
+                "maker_fee = 'none'",
+                "buyer_request = NULL")) {
+            execute("UPDATE trades SET " + damage + " WHERE id = 12400");
+            assertThat(audit().fault()).as(damage).contains("IDs 12,289 to 12,500");
+            try (Tables tables = tables()) {
+                mend(tables, peerWith(12_500));
+            }
+            assertThat(audit()).isEqualTo(whole(12_500));
+        }
+    }
+
+    @Test
     void aFileThatIsEmptiedInPlaceIsNoticedOnAQuietMarket() throws Exception {
         postThrough(2_000);
         try (Poster poster = poster(CLUSTER, 2_000)) {
