@@ -22,4 +22,6 @@ These were decided by reasoning. No other design was built.
 `PythonClientTest` builds the wheel from a copy, installs it in a new environment, and runs the example over TLS while each group's leader and then an API node are killed. On a host with a load average of 110, the longest
 gap between two trades was 1.9 s, after matching's leader died (one run).
 
+One further run, of a script, read on with the same `next` through a frozen API node, a change of tick and a restore that lost nothing. Each old trade kept its symbol and price.
+
 The libraries come from conda-forge, since PyPI could not be reached from the build machine. So pip has checked the wheel's requirements against them, but has never downloaded them.
