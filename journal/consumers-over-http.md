@@ -40,6 +40,10 @@ The first `next` allowed 18 digits for the registration, taking it for a counter
 | Machine | Trades | Read a second |
 | --- | --- | --- |
 | Four cores for everything, with a load average of 100 on the host, one replica a group | 500,000 | 50,000 |
+| 32 quiet cores, the usual cluster, at 4860bb21 | 1,000,000 | 89,067 |
+
+Each row is one run. The second is 1% short of the aim. A page then takes 56 ms, one step after another. By reading, a good part is the commit, which waits for `oms-1`'s copy, and that is looked at every 10 ms.
+So pages of 10,000, or fewer commits, should be quicker. Neither has been timed.
 
 A consumer beside the peak load has not been timed, nor one on Kafka.
 

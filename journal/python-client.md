@@ -11,11 +11,16 @@ These were decided by reasoning. No other design was built.
 | Question | Chosen | Why |
 | --- | --- | --- |
 | Protocol | HTTP alone | A call has no session to resume, so a failover is a retry at the next URL. The price is 50 calls a second for a key, and no pushed reports |
-| Libraries | urllib3, tenacity, msgspec, uuid6 | urllib3's own `Retry` stays with one host. msgspec checks the types while it parses, and turns the API's strings into `int` and `Decimal`. Python has `uuid7` itself only from 3.14 |
+| Libraries | urllib3, tenacity, msgspec | urllib3's own `Retry` stays with one host. msgspec checks the types while it parses, and turns the API's strings into `int` and `Decimal`. |
 | Errors | `RefusedError` only if the answer is `final` | A 403 or 410 after a lost answer says nothing of the first copy. Going by the status would tell a bot to place its order again |
 | Floats | Refused | `0.1 + 0.2` is no multiple of a tick |
 | Blocking or asyncio | Blocking | One implementation, and a thread can wrap it |
 | CCXT | A subclass of the stock `Exchange` | The ID is made before CCXT's `request`, so its own `maxRetriesOnFailure` repeats the same body |
+
+## A wrong guess
+
+IDs first came from the library uuid6, which keeps them in order by adding a millisecond for each one made within the same millisecond. That seemed harmless at 50 calls a second. But `new_id()` is public, and an ID's date
+sets its deadline. A model that tested the client made 4,000 IDs at once, and an order that was valid for 500 ms entered 2 s late. After 14,000, every call was `too_early`.
 
 ## Tests
 
