@@ -4,6 +4,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Sites;
 import io.kestrel.ledger.database.Ledgers;
+import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.operations.StatusSurvey;
@@ -24,8 +25,8 @@ public record SiteSteps(Cluster cluster) {
     private static final Duration CALL = Duration.ofSeconds(60);
     private static final Duration STATUS = Duration.ofSeconds(2);
 
-    /** The operator has just been told to start those nodes, and {@code start} returns before they answer. */
-    private static final Duration STARTING = Duration.ofSeconds(15);
+    /** The operator has just been told to start those nodes, and {@code start} returns before they listen. */
+    private static final Duration STARTING = Duration.ofSeconds(20);
 
     public void requireHostOf(NodeConfig keeper) throws IOException {
         if (!cluster.isLocal(keeper)) {
@@ -57,7 +58,13 @@ public record SiteSteps(Cluster cluster) {
                 elsewhere.add(node);
             }
         }
-        refuseFor(namesOf(ask(elsewhere, STARTING), node -> !answers(node)), steps);
+        List<String> absent = new ArrayList<>();
+        Await.until(STARTING, () -> {
+            absent.clear();
+            absent.addAll(namesOf(ask(elsewhere), node -> !answers(node)));
+            return absent.isEmpty();
+        });
+        refuseFor(absent, steps);
     }
 
     /**
@@ -103,13 +110,9 @@ public record SiteSteps(Cluster cluster) {
 
     /** What each node says now. All are asked at once. */
     public List<NodeState> ask(List<NodeConfig> nodes) throws IOException {
-        return ask(nodes, STATUS);
-    }
-
-    private List<NodeState> ask(List<NodeConfig> nodes, Duration timeout) throws IOException {
         List<CompletableFuture<NodeState>> answers = new ArrayList<>();
         for (NodeConfig node : nodes) {
-            answers.add(new StatusSurvey(cluster).ask(cluster.process(node.name()), timeout));
+            answers.add(new StatusSurvey(cluster).ask(cluster.process(node.name()), STATUS));
         }
         return answers.stream().map(CompletableFuture::join).toList();
     }
