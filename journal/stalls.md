@@ -18,7 +18,7 @@ The watch wakes ten times a second, where the quietest loop wakes forty. Reading
 A wait need not stall any thread of the node that waits: a follower's disk or the network may be the cause. So a leader also logs an entry, and a gateway a batch, that took over half a second.
 Of the entries that waited together only the first is logged.
 
-The turn that builds a node is left out, since loading a large snapshot is no stall and has its own line.
+Watching starts once the node is built, since loading a large snapshot is no stall and has its own line. We first took "has a duty cycle" for that, but a node has one before it loads.
 
 ## Times in `trace`
 

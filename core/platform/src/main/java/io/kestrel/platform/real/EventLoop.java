@@ -99,7 +99,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             ListeningSockets ports,
             Consumer<String> log,
             Consumer<Throwable> fatal,
-            boolean logsStalls) {}
+            @Nullable StallWatch stalls) {}
 
     private EventLoop(String name, Host host, int readsPerTurn) {
         this.host = host;
@@ -113,18 +113,18 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         watched = watch(WatchedThread.URGENT_LIMIT_NS);
     }
 
-    /** Starts a loop that logs to standard error, its stalls included, and halts the process with status 1 if an exception escapes. */
+    /** Starts a loop that logs to standard error, and halts the process with status 1 if an exception escapes. */
     public static EventLoop server(String name, KeyCheck keys, Tls tls) {
         // The detector takes a stack trace for one buffer in 128.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         ServerLog log = ServerLog.INSTANCE;
-        return start(name, new Host(keys, tls, Handshake.LIMIT_MS, new ListeningSockets(), log::add, log::halt, true));
+        return start(name, new Host(keys, tls, Handshake.LIMIT_MS, new ListeningSockets(), log::add, log::halt, new StallWatch(log::add)));
     }
 
     /** Starts a loop that can listen. If an exception escapes, it goes to {@code fatal} and the loop ends. */
     public static EventLoop server(
             String name, KeyCheck keys, Tls tls, Consumer<String> log, Consumer<Throwable> fatal) {
-        return start(name, new Host(keys, tls, Handshake.LIMIT_MS, new ListeningSockets(), log, fatal, false));
+        return start(name, new Host(keys, tls, Handshake.LIMIT_MS, new ListeningSockets(), log, fatal, null));
     }
 
     /** Starts a loop, on a daemon thread, that only connects. It logs to {@link System.Logger} at debug level. */
@@ -136,7 +136,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     public static EventLoop client(String name, Tls tls, int readsPerTurn, Consumer<Throwable> fatal) {
         Consumer<String> log = event -> System.getLogger("io.kestrel").log(System.Logger.Level.DEBUG, event);
         return start(
-                name, new Host(null, tls, Handshake.LIMIT_MS, new ListeningSockets(), log, fatal, false), readsPerTurn);
+                name, new Host(null, tls, Handshake.LIMIT_MS, new ListeningSockets(), log, fatal, null), readsPerTurn);
     }
 
     /** Starts another loop with these settings. Siblings that listen on one address take its connections in turn. */
@@ -350,10 +350,15 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
     /** A node logs the thread's steps that pass the limit, for as long as this loop runs. */
     WatchedThread watch(long limitNs) {
         WatchedThread steps = new WatchedThread(limitNs);
-        if (host.logsStalls()) {
-            watches.add(StallWatch.INSTANCE.watch(steps, host.log()));
+        if (host.stalls() != null) {
+            watches.add(host.stalls().watch(steps));
         }
         return steps;
+    }
+
+    /** For this loop, its siblings and their workers. Call it once the program is built, since loading its data is no stall. */
+    public void logStalls() {
+        requireNonNull(host.stalls(), "only a node's loops are watched").start();
     }
 
     @Override
@@ -494,10 +499,7 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
             writtenNs = endNs;
         }
         pace.onWorked(nowNs, endNs);
-        // The turn that builds a program may take as long as its data does to load.
-        if (!cycles.isEmpty()) {
-            watched.begin(endNs);
-        }
+        watched.begin(endNs);
         return workLeft;
     }
 

@@ -25,34 +25,40 @@ final class StallWatch {
 
     private static final int FRAMES = 4;
 
-    static final StallWatch INSTANCE = new StallWatch();
-
+    private final Consumer<String> log;
     private final List<Subject> subjects = new CopyOnWriteArrayList<>();
-    private final List<GarbageCollectorMXBean> pausingCollectors =
-            ManagementFactory.getGarbageCollectorMXBeans().stream()
-                    .filter(collector -> !collector.getName().matches(".*(Cycles|Concurrent).*"))
-                    .toList();
+    private List<GarbageCollectorMXBean> pausingCollectors = List.of();
+    private long startedNs;
 
     /** The last time in which this watch did not run either. */
     private @Nullable Pause pause;
 
-    private StallWatch() {
+    StallWatch(Consumer<String> log) {
+        this.log = log;
+    }
+
+    /** Steps that began earlier are left out. */
+    void start() {
+        startedNs = System.nanoTime();
         Thread thread = new Thread(this::run, "stall-watch");
         thread.setDaemon(true);
         thread.start();
     }
 
     /** Returns what ends the watching. */
-    Runnable watch(WatchedThread thread, Consumer<String> log) {
-        Subject subject = new Subject(thread, log);
+    Runnable watch(WatchedThread thread) {
+        Subject subject = new Subject(thread);
         subjects.add(subject);
         return () -> subjects.remove(subject);
     }
 
     private void run() {
-        long lookedNs = System.nanoTime();
+        pausingCollectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> !collector.getName().matches(".*(Cycles|Concurrent).*"))
+                .toList();
+        long lookedNs = startedNs;
         long collectedMs = collectedMs();
-        while (true) {
+        while (!subjects.isEmpty()) {
             LockSupport.parkNanos(LOOK_NS);
             long nowNs = System.nanoTime();
             long nowCollectedMs = collectedMs();
@@ -77,10 +83,10 @@ final class StallWatch {
         return ns / 1_000_000;
     }
 
-    private static final class Pause {
+    private final class Pause {
         private final Stall span;
         private final long collectedMs;
-        private @Nullable Consumer<String> loggedTo;
+        private boolean logged;
 
         Pause(Stall span, long collectedMs) {
             this.span = span;
@@ -93,9 +99,9 @@ final class StallWatch {
             return stall.lengthNs() - overlapNs < LOOK_NS;
         }
 
-        void logOnce(Stall stall, Consumer<String> log) {
-            if (!log.equals(loggedTo)) {
-                loggedTo = log;
+        void logOnce(Stall stall) {
+            if (!logged) {
+                logged = true;
                 log.accept("the whole process stalled for " + millis(stall.lengthNs()) + " ms: "
                         + (2 * collectedMs > millis(stall.lengthNs())
                                 ? "Java collected garbage for " + collectedMs + " ms"
@@ -109,7 +115,6 @@ final class StallWatch {
 
     private final class Subject {
         private final WatchedThread watched;
-        private final Consumer<String> log;
         private @Nullable Sample sample;
 
         /** How much of a core the thread has used since the sample, as the end of a sentence. */
@@ -117,21 +122,26 @@ final class StallWatch {
 
         private boolean loggedAsLasting;
 
-        Subject(WatchedThread watched, Consumer<String> log) {
+        Subject(WatchedThread watched) {
             this.watched = watched;
-            this.log = log;
         }
 
         void look(long nowNs) {
             Stall ended = watched.takeEnded();
-            if (ended != null && pause != null && pause.explains(ended)) {
-                pause.logOnce(ended, log);
-            } else if (ended != null) {
-                log.accept(name() + " stalled for " + millis(ended.lengthNs()) + " ms" + describe(ended.startNs()));
+            if (ended != null && ended.startNs() - startedNs >= 0) {
+                onEnded(ended);
             }
             long startNs = watched.startNs();
-            if (startNs != WatchedThread.IDLE && nowNs - startNs >= watched.limitNs - LOOK_NS) {
+            if (startNs != WatchedThread.IDLE && startNs - startedNs >= 0 && nowNs - startNs >= watched.limitNs - LOOK_NS) {
                 lookAtLongStep(new Stall(startNs, nowNs));
+            }
+        }
+
+        private void onEnded(Stall stall) {
+            if (pause != null && pause.explains(stall)) {
+                pause.logOnce(stall);
+            } else {
+                log.accept(name() + " stalled for " + millis(stall.lengthNs()) + " ms" + describe(stall.startNs()));
             }
         }
 

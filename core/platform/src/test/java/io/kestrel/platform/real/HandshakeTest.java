@@ -186,7 +186,7 @@ class HandshakeTest {
     void aSilentStrangerIsDroppedAndASilentMemberKept() throws IOException {
         net.server.close();
         var impatient = new EventLoop.Host(
-                KEYS, Tls.NONE, 1000, new ListeningSockets(), net.log::add, net.failure::complete, false);
+                KEYS, Tls.NONE, 1000, new ListeningSockets(), net.log::add, net.failure::complete, null);
         try (EventLoop loop = EventLoop.start("impatient", impatient)) {
             Recorder heard = net.listen(loop, 100, new Recorder());
             try (RawPeer member = net.dialRaw()) {

@@ -31,7 +31,7 @@ class OutsidersTest {
                     new ListeningSockets(() -> new Admissions(LIMIT)),
                     net.log::add,
                     net.failure::complete,
-                    false));
+                    null));
     private final List<RawPeer> peers = new ArrayList<>();
 
     @AfterEach

@@ -21,8 +21,7 @@ class StallWatchTest {
                     1_000,
                     new ListeningSockets(),
                     log::add,
-                    Throwable::printStackTrace,
-                    true));
+                    Throwable::printStackTrace, new StallWatch(log::add)));
 
     @AfterEach
     void stop() {
@@ -31,7 +30,6 @@ class StallWatchTest {
 
     @Test
     void aLoopsStallIsLoggedWhileItLastsAndWhenItEnds() {
-        Loopback.awaitTurns(server, 2);
         assertLogged("server", server::execute);
     }
 
@@ -60,6 +58,8 @@ class StallWatchTest {
     }
 
     private void assertLogged(String thread, Consumer<Runnable> start) {
+        server.logStalls();
+        Loopback.awaitTurns(server, 2);
         start.accept(() -> awaitLog(thread + " has been stalled for "));
 
         assertThat(awaitLog(thread + " stalled for "))
