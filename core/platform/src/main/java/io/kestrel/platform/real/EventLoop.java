@@ -118,7 +118,16 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         // The detector takes a stack trace for one buffer in 128.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         ServerLog log = ServerLog.INSTANCE;
-        return start(name, new Host(keys, tls, Handshake.LIMIT_MS, new ListeningSockets(), log::add, log::halt, new StallWatch(log::add)));
+        return start(
+                name,
+                new Host(
+                        keys,
+                        tls,
+                        Handshake.LIMIT_MS,
+                        new ListeningSockets(),
+                        log::add,
+                        log::halt,
+                        new StallWatch(log::add)));
     }
 
     /** Starts a loop that can listen. If an exception escapes, it goes to {@code fatal} and the loop ends. */
@@ -356,9 +365,13 @@ public final class EventLoop implements Platform, Executor, AutoCloseable {
         return steps;
     }
 
-    /** For this loop, its siblings and their workers. Call it once the program is built, since loading its data is no stall. */
-    public void logStalls() {
-        requireNonNull(host.stalls(), "only a node's loops are watched").start();
+    /**
+     * For this loop and its siblings. Call it once the program is built, since loading its data is no stall.
+     *
+     * @param ofWorkers false for a program whose workers may rest or wait within a job
+     */
+    public void logStalls(boolean ofWorkers) {
+        requireNonNull(host.stalls(), "only a node's loops are watched").start(ofWorkers);
     }
 
     @Override

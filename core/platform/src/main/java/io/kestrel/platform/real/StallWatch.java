@@ -29,6 +29,7 @@ final class StallWatch {
     private final List<Subject> subjects = new CopyOnWriteArrayList<>();
     private List<GarbageCollectorMXBean> pausingCollectors = List.of();
     private long startedNs;
+    private boolean watchesBackground;
 
     /** The last time in which this watch did not run either. */
     private @Nullable Pause pause;
@@ -38,7 +39,8 @@ final class StallWatch {
     }
 
     /** Steps that began earlier are left out. */
-    void start() {
+    void start(boolean ofBackground) {
+        watchesBackground = ofBackground;
         startedNs = System.nanoTime();
         Thread thread = new Thread(this::run, "stall-watch");
         thread.setDaemon(true);
@@ -127,12 +129,17 @@ final class StallWatch {
         }
 
         void look(long nowNs) {
+            if (!watchesBackground && watched.limitNs == WatchedThread.BACKGROUND_LIMIT_NS) {
+                return;
+            }
             Stall ended = watched.takeEnded();
             if (ended != null && ended.startNs() - startedNs >= 0) {
                 onEnded(ended);
             }
             long startNs = watched.startNs();
-            if (startNs != WatchedThread.IDLE && startNs - startedNs >= 0 && nowNs - startNs >= watched.limitNs - LOOK_NS) {
+            if (startNs != WatchedThread.IDLE
+                    && startNs - startedNs >= 0
+                    && nowNs - startNs >= watched.limitNs - LOOK_NS) {
                 lookAtLongStep(new Stall(startNs, nowNs));
             }
         }

@@ -21,7 +21,8 @@ class StallWatchTest {
                     1_000,
                     new ListeningSockets(),
                     log::add,
-                    Throwable::printStackTrace, new StallWatch(log::add)));
+                    Throwable::printStackTrace,
+                    new StallWatch(log::add)));
 
     @AfterEach
     void stop() {
@@ -57,8 +58,20 @@ class StallWatchTest {
                                 done -> {}));
     }
 
+    @Test
+    void workersThatMayRestAreLeftOut() {
+        server.logStalls(false);
+        Loopback.awaitTurns(server, 2);
+        server.worker("resting").run(() -> awaitLog("server stalled for "), () -> {});
+
+        server.execute(() -> awaitLog("server has been stalled for "));
+
+        awaitLog("server stalled for ");
+        assertThat(log).noneMatch(line -> line.startsWith("server-resting"));
+    }
+
     private void assertLogged(String thread, Consumer<Runnable> start) {
-        server.logStalls();
+        server.logStalls(true);
         Loopback.awaitTurns(server, 2);
         start.accept(() -> awaitLog(thread + " has been stalled for "));
 

@@ -188,7 +188,7 @@ record NodeStart(
     /** Watches the file and serves the HTTP port until the loop ends. See {@link Endpoints#open}. */
     void serve(Function<Identity, String> objection) throws IOException {
         watch.start();
-        loop.logStalls();
+        loop.logStalls(node.isReplica());
         Optional<WebServer> http = Endpoints.open(cluster, node, probes, keys, objection);
         warming.start();
         Seating.start(groupsOfReplicasBeside(), node.group(), leads::get);
