@@ -3,6 +3,7 @@
 import json
 import pickle
 import threading
+import time
 import unittest
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -74,6 +75,16 @@ class CallsTest(unittest.TestCase):
 
         self.assertNotIsInstance(raised.exception, RefusedError)
         self.assertEqual(json.loads(calls[0])["client_order_id"], str(raised.exception.client_order_id))
+
+    def test_a_burst_of_ids_is_not_dated_ahead(self) -> None:
+        first_ms = time.time_ns() // 1_000_000
+        ids = {new_id() for _ in range(10_000)}
+        last_ms = time.time_ns() // 1_000_000
+
+        self.assertEqual(len(ids), 10_000)
+        self.assertEqual({made.version for made in ids}, {7})
+        self.assertGreaterEqual(min(ids).int >> 80, first_ms)
+        self.assertLessEqual(max(ids).int >> 80, last_ms)
 
     def test_a_float_is_not_sent(self) -> None:
         url, calls = self.serve(DONE)

@@ -1,12 +1,13 @@
 """A shared account's requests and questions."""
 
+import secrets
+import time
 from collections.abc import Iterator, Mapping
 from decimal import Decimal
 from typing import Literal
 from uuid import UUID
 
 import msgspec
-import uuid6
 
 from kestrel_client._api import Client, KestrelError, exact
 
@@ -68,7 +69,9 @@ class _OpenOrders(msgspec.Struct):
 
 def new_id() -> UUID:
     """A client order ID, dated by this host's clock."""
-    return uuid6.uuid7()
+    # Libraries keep their IDs in order by dating them ahead, which would move a request's deadline.
+    dated = (time.time_ns() // 1_000_000) << 80 | 7 << 76 | secrets.randbits(12) << 64
+    return UUID(int=dated | 0b10 << 62 | secrets.randbits(62))
 
 
 class Trader(Client):

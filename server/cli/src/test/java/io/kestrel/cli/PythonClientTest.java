@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The package in python/, installed from its wheel in a folder of its own. */
 @Timeout(600)
 class PythonClientTest {
-    private static final String MODULES = "flit_core, msgspec, mypy, pip, ruff, tenacity, urllib3, uuid6";
+    private static final String MODULES = "flit_core, msgspec, mypy, pip, ruff, tenacity, urllib3";
 
     @TempDir
     Path dir;
