@@ -103,7 +103,13 @@ export default class Kestrel extends ccxt.Exchange {
 
   /** Parameters that CCXT does not define go to the venue as they are, which refuses those that it does not know. */
   async createOrder(symbol, type, side, amount, price, params = {}) {
-    const { clientOrderId, postOnly, timeInForce = postOnly ? 'PO' : 'GTC', ...others } = params;
+    const {
+      client_order_id,
+      clientOrderId = client_order_id,
+      postOnly,
+      timeInForce = postOnly ? 'PO' : 'GTC',
+      ...others
+    } = params;
     if (type !== 'limit' || !(timeInForce in TIFS) || (postOnly && !['GTC', 'PO'].includes(timeInForce))) {
       throw new ccxt.NotSupported(`${this.id} takes limit orders that are one of ${Object.keys(TIFS).join(', ')}`);
     }

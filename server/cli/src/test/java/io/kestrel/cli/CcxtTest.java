@@ -20,6 +20,7 @@ class CcxtTest {
     private static final String LOSSY = """
             import Kestrel from './kestrel.mjs';
             import ccxt from 'ccxt';
+            import { v7 } from 'uuid';
 
             const sent = new Set();
             class Lossy extends Kestrel {
@@ -40,7 +41,10 @@ class CcxtTest {
             let order;
             do order = await venue.fetchOrder(id); while (order.status === 'open');
             console.log(order.status, order.amount, order.filled, order.average, order.cost, order.fee.cost, order.fee.currency);
-            await venue.createOrder('ETH/USD', 'limit', 'buy', 1, 10, { postOnly: true, ...patient });
+            const own = v7();
+            for (const name of ['client_order_id', 'client_order_id', 'clientOrderId']) {
+              await venue.createOrder('ETH/USD', 'limit', 'buy', 1, 10, { postOnly: true, [name]: own, ...patient });
+            }
             console.log((await venue.fetchOpenOrders()).length, (await venue.fetchBalance()).total.ETH);
             await venue.cancelAllOrders('ETH/USD');
             while ((await venue.fetchOpenOrders('ETH/USD')).length > 0);
