@@ -1,5 +1,7 @@
 package io.kestrel.platform.real;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.platform.Address;
 import io.netty.channel.ChannelException;
 import io.netty.channel.unix.FileDescriptor;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +35,7 @@ final class ListeningSockets {
         void take(int fd, InetSocketAddress peer);
     }
 
-    private record Sharer(EventLoop loop, Taker taker) {}
+    private record Sharer(EventLoop loop, Taker taker, AtomicInteger connections) {}
 
     private final Map<Address, Port> ports = new HashMap<>();
     private final Supplier<Admissions> makeAdmissions;
@@ -52,19 +55,27 @@ final class ListeningSockets {
         return admissions;
     }
 
-    synchronized void join(Address address, Tls tls, EventLoop loop, Taker taker) {
+    /** Each connection that the loop is dealt is added to {@code connections}. The loop takes it off when it closes. */
+    synchronized void join(Address address, Tls tls, EventLoop loop, Taker taker, AtomicInteger connections) {
         Port port = ports.get(address);
         if (port == null) {
             port = bind(address, tls, loop);
             ports.put(address, port);
         }
-        port.sharers.add(new Sharer(loop, taker));
+        Sharer sharer = new Sharer(loop, taker, connections);
+        if (port.reserve.is(loop)) {
+            port.reserved = sharer;
+        } else {
+            port.sharers.add(sharer);
+        }
     }
 
     synchronized void leave(EventLoop loop) {
         ports.values().removeIf(port -> port.owner.equals(loop));
-        ports.values()
-                .forEach(port -> port.sharers.removeIf(sharer -> sharer.loop().equals(loop)));
+        for (Port port : ports.values()) {
+            port.sharers.removeIf(sharer -> sharer.loop().equals(loop));
+            port.reserved = port.reserve.is(loop) ? null : port.reserved;
+        }
     }
 
     private Port bind(Address address, Tls tls, EventLoop loop) {
@@ -90,16 +101,19 @@ final class ListeningSockets {
     private final class Port extends TcpSocket {
         private final EventLoop owner;
         private final List<Sharer> sharers = new CopyOnWriteArrayList<>();
+        private final Reserve reserve;
         private final Admissions counts = admissions();
 
         /** A length, and then an address and port of either family. */
         private final byte[] peerBytes = new byte[26];
 
+        private @Nullable Sharer reserved;
         private int turn;
 
         Port(int fd, EventLoop owner) {
             super(fd, owner);
             this.owner = owner;
+            this.reserve = Reserve.among(owner);
         }
 
         void bindAndListen(InetSocketAddress local) throws IOException {
@@ -138,13 +152,23 @@ final class ListeningSockets {
                 return;
             }
             Sharer sharer = nextSharer();
+            sharer.connections().incrementAndGet();
             sharer.loop().execute(() -> sharer.taker().take(accepted, peer));
         }
 
+        /** A reserve is given no more than the others have. */
         private Sharer nextSharer() {
             synchronized (ListeningSockets.this) {
+                if (sharers.isEmpty()) {
+                    return requireNonNull(reserved);
+                }
                 turn = (turn + 1) % sharers.size();
-                return sharers.get(turn);
+                Sharer next = sharers.get(turn);
+                return reserved != null
+                                && reserved.connections().get() < next.connections().get()
+                                && reserve.isWanted(owner.nanoTime())
+                        ? reserved
+                        : next;
             }
         }
     }
