@@ -1,7 +1,5 @@
 package io.kestrel.platform.real;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kestrel.platform.Address;
 import io.netty.channel.ChannelException;
 import io.netty.channel.unix.FileDescriptor;
@@ -14,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +32,7 @@ final class ListeningSockets {
         void take(int fd, InetSocketAddress peer);
     }
 
-    private record Sharer(EventLoop loop, Taker taker, AtomicInteger connections) {}
+    private record Sharer(EventLoop loop, Taker taker) {}
 
     private final Map<Address, Port> ports = new HashMap<>();
     private final Supplier<Admissions> makeAdmissions;
@@ -55,27 +52,19 @@ final class ListeningSockets {
         return admissions;
     }
 
-    /** Each connection that the loop is dealt is added to {@code connections}. The loop takes it off when it closes. */
-    synchronized void join(Address address, Tls tls, EventLoop loop, Taker taker, AtomicInteger connections) {
+    synchronized void join(Address address, Tls tls, EventLoop loop, Taker taker) {
         Port port = ports.get(address);
         if (port == null) {
             port = bind(address, tls, loop);
             ports.put(address, port);
         }
-        Sharer sharer = new Sharer(loop, taker, connections);
-        if (port.reserve.is(loop)) {
-            port.reserved = sharer;
-        } else {
-            port.sharers.add(sharer);
-        }
+        port.sharers.add(new Sharer(loop, taker));
     }
 
     synchronized void leave(EventLoop loop) {
         ports.values().removeIf(port -> port.owner.equals(loop));
-        for (Port port : ports.values()) {
-            port.sharers.removeIf(sharer -> sharer.loop().equals(loop));
-            port.reserved = port.reserve.is(loop) ? null : port.reserved;
-        }
+        ports.values()
+                .forEach(port -> port.sharers.removeIf(sharer -> sharer.loop().equals(loop)));
     }
 
     private Port bind(Address address, Tls tls, EventLoop loop) {
@@ -101,19 +90,16 @@ final class ListeningSockets {
     private final class Port extends TcpSocket {
         private final EventLoop owner;
         private final List<Sharer> sharers = new CopyOnWriteArrayList<>();
-        private final Reserve reserve;
         private final Admissions counts = admissions();
 
         /** A length, and then an address and port of either family. */
         private final byte[] peerBytes = new byte[26];
 
-        private @Nullable Sharer reserved;
         private int turn;
 
         Port(int fd, EventLoop owner) {
             super(fd, owner);
             this.owner = owner;
-            this.reserve = Reserve.among(owner);
         }
 
         void bindAndListen(InetSocketAddress local) throws IOException {
@@ -152,23 +138,13 @@ final class ListeningSockets {
                 return;
             }
             Sharer sharer = nextSharer();
-            sharer.connections().incrementAndGet();
             sharer.loop().execute(() -> sharer.taker().take(accepted, peer));
         }
 
-        /** A reserve is given no more than the others have. */
         private Sharer nextSharer() {
             synchronized (ListeningSockets.this) {
-                if (sharers.isEmpty()) {
-                    return requireNonNull(reserved);
-                }
                 turn = (turn + 1) % sharers.size();
-                Sharer next = sharers.get(turn);
-                return reserved != null
-                                && reserved.connections().get() < next.connections().get()
-                                && reserve.isWanted(owner.nanoTime())
-                        ? reserved
-                        : next;
+                return sharers.get(turn);
             }
         }
     }

@@ -19,7 +19,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The links of one loop. */
@@ -44,9 +43,6 @@ final class TcpNetwork implements Network {
     /** The links that a {@link Lifeline} holds, whose sockets Netty no longer watches. */
     final Set<TcpLink> tied = new HashSet<>();
 
-    /** The connections that it has been dealt, and that are still open. */
-    private final AtomicInteger accepted = new AtomicInteger();
-
     private long unloggedEvents;
     private @Nullable Inet4Address loopbackSource;
 
@@ -61,7 +57,7 @@ final class TcpNetwork implements Network {
     public void listen(Address address, int maxFrameBytes, Link.Listener listener) {
         requireLoop();
         KeyCheck keys = loop.keys();
-        host.ports().join(address, host.tls(), loop, (fd, peer) -> accept(fd, peer, keys, maxFrameBytes, listener), accepted);
+        host.ports().join(address, host.tls(), loop, (fd, peer) -> accept(fd, peer, keys, maxFrameBytes, listener));
     }
 
     @Override
@@ -104,7 +100,6 @@ final class TcpNetwork implements Network {
     /** {@code key} is null if it was never admitted. */
     void onAcceptedClosed(TcpLink link, @Nullable Identity key) {
         strangers.remove(link);
-        accepted.decrementAndGet();
         host.ports().admissions().onClosed(key);
     }
 

@@ -44,10 +44,6 @@ class Recorder implements Link.Listener {
         return await(causes);
     }
 
-    int unawaitedOpens() {
-        return opened.size();
-    }
-
     boolean heardNothing() {
         return opened.isEmpty() && frames.isEmpty() && causes.isEmpty();
     }

@@ -102,15 +102,6 @@ public final class Sessions {
         return traffic.usualWaitNs() / POLLS_PER_ANSWER;
     }
 
-    /** How many requests this loop has ever been sent. */
-    public long requests() {
-        return traffic.requests();
-    }
-
-    public boolean isEmpty() {
-        return !traffic.hasSessions();
-    }
-
     public Timers timers() {
         return timers;
     }

@@ -52,14 +52,6 @@ final class Traffic {
         return usualWaitNs;
     }
 
-    long requests() {
-        return requests;
-    }
-
-    boolean hasSessions() {
-        return sessions > 0;
-    }
-
     void onOpen() {
         sessions++;
     }
