@@ -191,17 +191,9 @@ record NodeStart(
         loop.logStalls(node.isReplica());
         Optional<WebServer> http = Endpoints.open(cluster, node, probes, keys, objection);
         warming.start();
-        Seating.start(groupsOfReplicasBeside(), node.group(), leads::get);
+        Neighbours neighbours = new Neighbours(cluster, node);
+        Seating.start(neighbours.groupsOfReplicas(), node.group(), neighbours.isLateReplica(ProcessHandle.current()), leads::get);
         loop.awaitEnd();
         http.ifPresent(WebServer::close);
-    }
-
-    private List<String> groupsOfReplicasBeside() {
-        return config().nodes().stream()
-                .filter(other -> other.isReplica()
-                        && other.address().host().equals(node.address().host()))
-                .map(NodeConfig::group)
-                .distinct()
-                .toList();
     }
 }

@@ -4,6 +4,7 @@ import io.kestrel.platform.HostTimes;
 import io.kestrel.platform.ThreadTimes;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -48,6 +49,15 @@ public final class NativeThreads {
 
     static ThreadTimes timesOf(int thread) {
         return timesIn("/proc/self/task/" + thread);
+    }
+
+    /** Its first 15 characters, or nothing if the thread has ended. */
+    static String nameOf(int thread) {
+        try {
+            return Files.readString(Path.of("/proc/self/task/" + thread, "comm"), StandardCharsets.ISO_8859_1).strip();
+        } catch (IOException e) {
+            return "";
+        }
     }
 
     static List<Integer> coresOf(int thread) {

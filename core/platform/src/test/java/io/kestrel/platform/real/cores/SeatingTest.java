@@ -18,9 +18,9 @@ class SeatingTest {
 
     @Test
     void nodesAgreeOnTheDivisionOfTheCoresThatTheyMayUse() {
-        assertThat(Seats.divide(cores(8, 40), GROUPS, "o")).contains(new Seats(List.of(8), cores(11, 39)));
-        assertThat(Seats.divide(cores(8, 40), GROUPS, "b")).contains(new Seats(List.of(10), cores(11, 39)));
-        assertThat(Seats.divide(cores(8, 40), GROUPS, "gateway")).contains(new Seats(List.of(), cores(11, 39)));
+        assertThat(Seats.divide(cores(8, 40), GROUPS, "o")).contains(new Seats(List.of(8), cores(11, 39), cores(37, 39)));
+        assertThat(Seats.divide(cores(8, 40), GROUPS, "b")).contains(new Seats(List.of(10), cores(11, 39), cores(37, 39)));
+        assertThat(Seats.divide(cores(8, 40), GROUPS, "gateway")).contains(new Seats(List.of(), cores(11, 39), cores(37, 39)));
     }
 
     @Test
@@ -50,17 +50,20 @@ class SeatingTest {
         ONLY_FROM_A_BURST_TO_THE_END_OF_A_LULL,
         WITH_THE_LEAD,
         OFF_INHERITED_CORES,
-        OFF_A_TAKEN_SEAT_FOR_A_WHILE
+        OFF_A_TAKEN_SEAT_FOR_A_WHILE,
+        TO_WARM_UP_ONLY_IF_STARTED_LATE,
+        FROM_WARMING_UP_WITH_THE_LEAD_OR_WITH_TIME
     }
 
-    /** Two cores suffice: the leader has the first, and a follower and the others the second. */
+    /** Two cores suffice: the leader and a warm-up have the first, and a follower and the others the second. */
     static final class Node {
         private final List<Integer> all = NativeThreads.coresOf(NativeThreads.current());
         private final List<Integer> first = all.subList(0, 1);
         private final List<Integer> second = all.subList(1, 2);
-        private final Seating seating = new Seating(all, new Seats(first, second));
+        private final Seats seats = new Seats(first, second, first);
         private final int loop = NativeThreads.current();
-        private final int other = startThread();
+        private final int other = startThread("other");
+        private Seating seating = new Seating(all, seats, false);
         private long receivedBytes;
         private long waitedNs;
 
@@ -89,7 +92,7 @@ class SeatingTest {
                     expect(first, second);
                 }
                 case OFF_INHERITED_CORES -> {
-                    int worker = startThread();
+                    int worker = startThread("worker");
                     look(Seating.REVIEW_LOOKS, 0, true, 0);
                     assertThat(NativeThreads.coresOf(worker)).isEqualTo(second);
                 }
@@ -103,7 +106,39 @@ class SeatingTest {
                     look(1, Seating.BUSY_BYTES, true, 0);
                     expect(first, second);
                 }
+                case TO_WARM_UP_ONLY_IF_STARTED_LATE -> {
+                    List<Integer> warming = warmingThreads();
+                    look(1, Seating.BUSY_BYTES, false, 0);
+                    expectOn(second, warming);
+                    seating = new Seating(all, seats, true);
+                    look(1, Seating.BUSY_BYTES, false, 0);
+                    expectOn(first, warming);
+                    expect(second, second);
+                }
+                case FROM_WARMING_UP_WITH_THE_LEAD_OR_WITH_TIME -> {
+                    List<Integer> warming = warmingThreads();
+                    seating = new Seating(all, seats, true);
+                    look(1, Seating.BUSY_BYTES, true, 0);
+                    expectOn(second, warming);
+                    look(1, Seating.BUSY_BYTES, false, 0);
+                    expectOn(first, warming);
+                    look(Seating.WARMING_LOOKS + Seating.REVIEW_LOOKS, Seating.BUSY_BYTES, false, 0);
+                    expectOn(second, warming);
+                }
             }
+        }
+
+        /** The oldest compiler is one that Java never ends. */
+        private static List<Integer> warmingThreads() {
+            int compiler = NativeThreads.all().stream()
+                    .filter(thread -> NativeThreads.nameOf(thread).contains("CompilerT"))
+                    .findFirst()
+                    .orElseThrow();
+            return List.of(compiler, startThread("warm-up"), startThread("practice-log"));
+        }
+
+        private static void expectOn(List<Integer> cores, List<Integer> threads) {
+            assertThat(threads).map(NativeThreads::coresOf).containsOnly(cores);
         }
 
         private void look(int times, long bytes, boolean leads, long waitNs) {
@@ -119,12 +154,13 @@ class SeatingTest {
             assertThat(NativeThreads.coresOf(other)).isEqualTo(ofOther);
         }
 
-        private static int startThread() {
+        private static int startThread(String name) {
             CompletableFuture<Integer> number = new CompletableFuture<>();
             Thread thread = new Thread(() -> {
                 number.complete(NativeThreads.current());
                 new CompletableFuture<>().join();
             });
+            thread.setName(name);
             thread.setDaemon(true);
             thread.start();
             return number.join();
