@@ -22,20 +22,30 @@ record Neighbours(Cluster cluster, NodeConfig node) {
     /** Whether this is a replica that has started long after most of them. Traders would wait for a gateway's compiling. */
     boolean isLateReplica(ProcessHandle own) {
         return node.isReplica()
-                && own.info().startInstant().filter(start -> isLate(start, all().stream().map(this::startOf).toList())).isPresent();
+                && own.info()
+                        .startInstant()
+                        .filter(start ->
+                                isLate(start, all().stream().map(this::startOf).toList()))
+                        .isPresent();
     }
 
     /** A node that is not running has no start. */
     static boolean isLate(Instant start, List<Optional<Instant>> ofAll) {
         Instant warmIfBefore = start.minus(WarmUpPlan.FULL.limit());
-        long warm = ofAll.stream().flatMap(Optional::stream).filter(warmIfBefore::isAfter).count();
+        long warm = ofAll.stream()
+                .flatMap(Optional::stream)
+                .filter(warmIfBefore::isAfter)
+                .count();
         return 2 * warm > ofAll.size();
     }
 
     private Optional<Instant> startOf(NodeConfig other) {
         try {
             OptionalLong pid = cluster.process(other.name()).pid();
-            return pid.isEmpty() ? Optional.empty() : ProcessHandle.of(pid.getAsLong()).flatMap(process -> process.info().startInstant());
+            return pid.isEmpty()
+                    ? Optional.empty()
+                    : ProcessHandle.of(pid.getAsLong())
+                            .flatMap(process -> process.info().startInstant());
         } catch (IOException unreadable) {
             // This decides only which cores are used, so it must not stop the node.
             return Optional.empty();

@@ -192,7 +192,11 @@ record NodeStart(
         Optional<WebServer> http = Endpoints.open(cluster, node, probes, keys, objection);
         warming.start();
         Neighbours neighbours = new Neighbours(cluster, node);
-        Seating.start(neighbours.groupsOfReplicas(), node.group(), neighbours.isLateReplica(ProcessHandle.current()), leads::get);
+        Seating.start(
+                neighbours.groupsOfReplicas(),
+                node.group(),
+                neighbours.isLateReplica(ProcessHandle.current()),
+                leads::get);
         loop.awaitEnd();
         http.ifPresent(WebServer::close);
     }

@@ -16,14 +16,17 @@ class NeighboursTest {
 
     @Test
     void aNodeIsLateBesideMostlyWarmOnes() {
-        assertThat(Neighbours.isLate(START, List.of(OWN, WARM, WARM, WARM, DOWN))).isTrue();
+        assertThat(Neighbours.isLate(START, List.of(OWN, WARM, WARM, WARM, DOWN)))
+                .isTrue();
     }
 
     /** They would all compile on the same few cores. */
     @Test
     void nodesThatStartTogetherAreNotLate() {
-        assertThat(Neighbours.isLate(START, List.of(OWN, COLD, COLD, WARM, WARM))).isFalse();
-        assertThat(Neighbours.isLate(START, List.of(OWN, DOWN, DOWN, WARM, WARM))).isFalse();
+        assertThat(Neighbours.isLate(START, List.of(OWN, COLD, COLD, WARM, WARM)))
+                .isFalse();
+        assertThat(Neighbours.isLate(START, List.of(OWN, DOWN, DOWN, WARM, WARM)))
+                .isFalse();
     }
 
     @Test

@@ -54,7 +54,8 @@ public final class NativeThreads {
     /** Its first 15 characters, or nothing if the thread has ended. */
     static String nameOf(int thread) {
         try {
-            return Files.readString(Path.of("/proc/self/task/" + thread, "comm"), StandardCharsets.ISO_8859_1).strip();
+            return Files.readString(Path.of("/proc/self/task/" + thread, "comm"), StandardCharsets.ISO_8859_1)
+                    .strip();
         } catch (IOException e) {
             return "";
         }

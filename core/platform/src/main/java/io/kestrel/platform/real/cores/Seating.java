@@ -73,7 +73,8 @@ public final class Seating {
         List<Integer> cores = NativeThreads.coresOf(NativeThreads.current());
         // Under a quota the cores belong to other containers too.
         if (cores.size() == Runtime.getRuntime().availableProcessors()) {
-            Seats.divide(cores, groups, ownGroup).ifPresent(seats -> new Seating(cores, seats, startedLate).keepLooking(leads));
+            Seats.divide(cores, groups, ownGroup)
+                    .ifPresent(seats -> new Seating(cores, seats, startedLate).keepLooking(leads));
         }
     }
 
@@ -114,6 +115,8 @@ public final class Seating {
             return seats.leader();
         }
         boolean heldBack = startedLate && !asLeader && looks < WARMING_LOOKS;
-        return heldBack && WARMING_THREADS.matcher(NativeThreads.nameOf(thread)).matches() ? seats.warming() : seats.others();
+        return heldBack && WARMING_THREADS.matcher(NativeThreads.nameOf(thread)).matches()
+                ? seats.warming()
+                : seats.others();
     }
 }

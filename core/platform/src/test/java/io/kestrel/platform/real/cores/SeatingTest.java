@@ -18,9 +18,12 @@ class SeatingTest {
 
     @Test
     void nodesAgreeOnTheDivisionOfTheCoresThatTheyMayUse() {
-        assertThat(Seats.divide(cores(8, 40), GROUPS, "o")).contains(new Seats(List.of(8), cores(11, 39), cores(37, 39)));
-        assertThat(Seats.divide(cores(8, 40), GROUPS, "b")).contains(new Seats(List.of(10), cores(11, 39), cores(37, 39)));
-        assertThat(Seats.divide(cores(8, 40), GROUPS, "gateway")).contains(new Seats(List.of(), cores(11, 39), cores(37, 39)));
+        assertThat(Seats.divide(cores(8, 40), GROUPS, "o"))
+                .contains(new Seats(List.of(8), cores(11, 39), cores(37, 39)));
+        assertThat(Seats.divide(cores(8, 40), GROUPS, "b"))
+                .contains(new Seats(List.of(10), cores(11, 39), cores(37, 39)));
+        assertThat(Seats.divide(cores(8, 40), GROUPS, "gateway"))
+                .contains(new Seats(List.of(), cores(11, 39), cores(37, 39)));
     }
 
     @Test
