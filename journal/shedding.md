@@ -69,6 +69,9 @@ An order's three passes take a little over twice its first, so a refusal is stil
 What is left is decoding 22%, the templates 21%, looking for targets 18%, the live cancels 11% and the resend window 10%. The next step would have gateways mark the cancels of orders that they have shed,
 so that nothing is decoded. That is half of it, and means trusting them with a cancel.
 
+Against a request's three passes, with its results, a refusal later measured 130 ns to 550, and about 150 to 700 in a cluster. So it is nearer a fifth or a quarter, and half the capacity is served at best. A scan of the bytes
+in place of decoding was reckoned to save only a quarter of that, since nearly half of all shed requests are among their run's last 64, and are hashed for the resend window. It was not built.
+
 ## On a cluster
 
 `bench --fault none --workload steady --connections 1000` with a surge, on 32 cores that the generator shares. One run each, on hosts that withheld much time and held about 0.9 million a second. Every answer was right.
@@ -82,12 +85,36 @@ so that nothing is decoded. That is half of it, and means trusting them with a c
 In the first two, refusals alone filled the applying thread. The third's cancel had another cause, which the model had hidden because its line of shed traders was nearly always empty. A trader got one run of 16 KiB
 for each round of that line, which is about 24,000 requests a second, and the heaviest sent twice that. With 300 more traders the model gave 6.0 s too. A backlog now keeps its place until it is gone, and the model gives under 0.5 s.
 
+## Why real cancels still took seconds
+
+The model said that this was mended, and a cluster said not. We suspected the generator, whose lag read 4 to 6 s. **That figure is false in a surge.** A request counts as written only once its thread has nothing
+left to write, and some socket is then always full. In the same run no answer took over 2.1 s from when it was due.
+
+A trial build printed, for each second, what every gateway loop served and shed and how long its lines were. That was 2.5 million/s for 7 s, with 35 s withheld: the worst cancel took 2.1 s, even late in the surge, and 476,000/s were served.
+
+| Seen | Cause | Now |
+| --- | --- | --- |
+| One loop had 124 traders waiting to be shed and served nothing, while another had none and served 1.4 MB/s | The leader gave loops equal turns by the batch. The loop with the heaviest traders needs more than an eighth of the bytes. The model has one loop | Loops get equal amounts served, and shed bytes count a 64th (`GatewayTurns`) |
+| The heaviest account was the last to catch up, and did so only as the surge ended | After each run it waited for an ordinary turn before it could be shed again. So it got 256 KiB for each round of turns, and a round takes 0.1 to 0.2 s | It is shed without waiting, and keeps its place for the turn |
+| The applying thread was two thirds busy | [It waited for its loop](top-rate.md) | Stretches are queued |
+
+The model did have the second, as a wait that swung between 140 and 300 ms and took over 5 s to get there, and its test allowed 500. It now gives 60 to 85.
+A backlog that its next turn would take whole is not shed. Without that rule a trader who had slowed down stayed heavy for ever, since a round is longer than 50 ms.
+
+## FIX, WebSocket and failovers
+
+A model that tested real processes flooded a slowed group over FIX and WebSocket through four elections. All of 710,000 refusals were true. **But traders who sent 20 a second were shed too,** 3,651 times. `SubmitterTest` now shows both causes.
+
+- While refusals filled the leader, all ordinary turns together had a 65th of the bytes, and the heavy took their part of those. So a light trader did fall behind. Each run now earns an eighth of its size for those who are not being shed.
+  By itself that made the heaviest catch up 0.4 s later in the model, which is how the second row above came to light.
+- A failover within an overload counted as time behind, since only a stall that began the whole queue was excused. Each trader now has that rule too (`Excuse`), and one that was being shed stays so across the stall.
+
 ## The top rate
 
 Results now wait behind fewer requests. At 1 million a second the two applies of a middle trade took 16.5 and 16.6 ms with the limit of 1 MiB, and 8.2 and 8.4 with a fixed 256 KiB. Those were different hosts.
 In turn on one slower host, 0.6.0 and this both fell behind at that rate, with a trade's p50 / p99 at 267 / 1,595 and 91 / 1,713 ms, and 19 us an order each. **So no higher rate is shown, and an order costs what it did.**
 
-The applying thread spent up to a quarter of its time yielding between stretches of 2 ms, while its loop delivered one and planned the next. Starting the next stretch before the delivery is the next thing to try. It was not built.
+The applying thread spent up to a quarter of its time yielding between stretches of 2 ms, while its loop delivered one and planned the next. Starting the next stretch before the delivery was [built later](top-rate.md).
 
 At 900,000 a second, a trade's p50 / p99 was 69 / 238 ms with a window that shrank after 0.1 s and the new limit, and 23 / 62 with neither (one run each, 9 and 1 s withheld). The first run's commits and applies were
-slower too, which neither change can cause, so this proves little. But equal turns put all of a passing queue on the busiest accounts, which are the p99. Shrinking only after half a second was tried, and failed three of the tests, among them the one in which a burst is not shed. So it stays at 0.1 s, and **its cost near capacity is an open question.**
+slower too, which neither change can cause, so this proves little. But equal turns put all of a passing queue on the busiest accounts, which are the p99. Shrinking only after half a second was tried, and failed three of the tests, among them the one in which a burst is not shed. So it stays at 0.1 s. [The later ladders](top-rate.md) found other causes.
