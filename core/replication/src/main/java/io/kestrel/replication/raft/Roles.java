@@ -139,6 +139,7 @@ final class Roles {
     }
 
     void follow(long waitNs) {
+        applier.setLeading(false);
         role = new Follower(platform, settings, history, peers, agreement, installer, candidacy, this, waitNs);
     }
 
@@ -163,6 +164,7 @@ final class Roles {
             store.admit(settings.name());
         }
         electionsWon++;
+        applier.setLeading(true);
         role = new Leader(
                 platform, settings, history, peers, applier, agreement, clock, candidacy, this::stepDown, unanimous);
         onLeaderFound();

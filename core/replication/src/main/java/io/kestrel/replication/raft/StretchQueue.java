@@ -10,14 +10,27 @@ import org.jspecify.annotations.Nullable;
  * under way, so the worker does not idle for a turn of the loop between them. See journal/top-rate.md.
  */
 final class StretchQueue {
-    /** This much work outlasts a turn of the loop. Whoever needs the machine at once waits for all of it. */
-    private static final long AHEAD_NS = 2_000_000;
+    /**
+     * @param aheadNs how much work may be queued. Whoever needs the machine at once waits for all of it
+     * @param restAfterNs after this the queue drains, for the duties that need the machine at rest
+     */
+    private record Limits(long aheadNs, long restAfterNs) {}
 
-    private static final int MOST_STRETCHES = 8;
+    /** A leader's loop polls, and callers wait for what it reads from the machine. */
+    private static final Limits LEADING = new Limits(2_000_000, 5_000_000);
+
+    /** A follower's loop may be queued for a tick of the scheduler, which the worker must outlast. */
+    private static final Limits FOLLOWING = new Limits(5_000_000, 25_000_000);
+
+    /** A snapshot copies one chunk at each rest. */
+    private static final Limits COPYING = new Limits(2_000_000, 1_000_000);
+
+    private static final int MOST_STRETCHES = 16;
 
     private final ComputeWorker worker;
     private final ReplayCost cost;
     private final Deque<Stretch> stretches = new ArrayDeque<>();
+    private boolean leading;
     private long lent;
     private long ended;
     private long collected;
@@ -32,6 +45,10 @@ final class StretchQueue {
         this.cost = cost;
     }
 
+    void setLeading(boolean nowLeading) {
+        leading = nowLeading;
+    }
+
     boolean isEmpty() {
         return stretches.isEmpty();
     }
@@ -41,14 +58,15 @@ final class StretchQueue {
         return stretches.peekLast();
     }
 
-    /** Whether another may follow. After {@code restAfterNs} none does, so that the loop gets the machine back. */
-    boolean takesMore(long nowNs, long restAfterNs) {
+    /** Whether another may follow. */
+    boolean takesMore(long nowNs, boolean isCopying) {
+        Limits limits = isCopying ? COPYING : leading ? LEADING : FOLLOWING;
         return !stretches.isEmpty()
                 && !broken
                 && stretches.getLast().plan.kind() != Stretch.Kind.ALONE
-                && nowNs - sinceNs < restAfterNs
+                && nowNs - sinceNs < limits.restAfterNs
                 && stretches.size() < MOST_STRETCHES
-                && cost.estimateNs(bytes) < AHEAD_NS;
+                && cost.estimateNs(bytes) < limits.aheadNs;
     }
 
     void add(Stretch stretch, long nowNs) {
