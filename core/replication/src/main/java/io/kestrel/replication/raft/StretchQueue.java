@@ -35,7 +35,9 @@ final class StretchQueue {
     private long ended;
     private long collected;
     private long bytes;
-    private long sinceNs;
+
+    /** Since the machine was last at rest, in the stretches that have been collected. */
+    private long spentNs;
 
     /** Whether one has stopped short, so that those behind it will do nothing. */
     private boolean broken;
@@ -59,19 +61,19 @@ final class StretchQueue {
     }
 
     /** Whether another may follow. */
-    boolean takesMore(long nowNs, boolean isCopying) {
+    boolean takesMore(boolean isCopying) {
         Limits limits = isCopying ? COPYING : leading ? LEADING : FOLLOWING;
         return !stretches.isEmpty()
                 && !broken
                 && stretches.getLast().plan.kind() != Stretch.Kind.ALONE
-                && nowNs - sinceNs < limits.restAfterNs
+                && spentNs < limits.restAfterNs
                 && stretches.size() < MOST_STRETCHES
                 && cost.estimateNs(bytes) < limits.aheadNs;
     }
 
-    void add(Stretch stretch, long nowNs) {
+    void add(Stretch stretch) {
         if (stretches.isEmpty()) {
-            sinceNs = nowNs;
+            spentNs = 0;
             broken = false;
         }
         stretches.addLast(stretch);
@@ -88,6 +90,7 @@ final class StretchQueue {
         }
         Stretch oldest = stretches.removeFirst();
         collected++;
+        spentNs += oldest.spentNs;
         bytes -= oldest.plan.entries().capacity();
         broken |= !oldest.isWhole();
         return oldest;
