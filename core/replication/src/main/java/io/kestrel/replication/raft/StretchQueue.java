@@ -23,7 +23,7 @@ final class StretchQueue {
     private static final Limits FOLLOWING = new Limits(5_000_000, 25_000_000);
 
     /** A snapshot copies one chunk at each rest. */
-    private static final Limits COPYING = new Limits(2_000_000, 1_000_000);
+    private static final Limits COPYING = new Limits(2_000_000, 3_000_000);
 
     private static final int MOST_STRETCHES = 16;
 

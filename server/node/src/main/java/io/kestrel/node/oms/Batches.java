@@ -30,9 +30,10 @@ final class Batches {
 
     /**
      * Receipts and results wait behind the requests that are in the log. So while applying is the limit, the log gets only what takes this long
-     * to apply, beyond the round trips of its commit and its digests. Further requests wait here, where gateways take turns. See journal/shedding.md.
+     * to apply, beyond the round trips of its commit and its digests. Further requests wait here, where gateways take turns. With much less, one
+     * late member leaves the others idle. See journal/top-rate.md.
      */
-    private static final long UNAPPLIED_NS = 4_000_000;
+    private static final long UNAPPLIED_NS = 10_000_000;
 
     private static final int LEAST_UNAPPLIED_BYTES = 2 * ENTRY_BYTES;
 
