@@ -12,18 +12,18 @@ import org.jspecify.annotations.Nullable;
 final class StretchQueue {
     /**
      * @param aheadNs how much work may be queued. Whoever needs the machine at once waits for all of it
-     * @param restAfterNs after this the queue drains, for the duties that need the machine at rest
+     * @param restAfterNs after so much work the queue has drained, for the duties that need the machine at rest
      */
     private record Limits(long aheadNs, long restAfterNs) {}
 
     /** A leader's loop polls, and callers wait for what it reads from the machine. */
-    private static final Limits LEADING = new Limits(2_000_000, 5_000_000);
+    private static final Limits LEADING = new Limits(2_000_000, 6_000_000);
 
     /** A follower's loop may be queued for a tick of the scheduler, which the worker must outlast. */
-    private static final Limits FOLLOWING = new Limits(5_000_000, 25_000_000);
+    private static final Limits FOLLOWING = new Limits(5_000_000, 30_000_000);
 
     /** A snapshot copies one chunk at each rest. */
-    private static final Limits COPYING = new Limits(2_000_000, 3_000_000);
+    private static final Limits COPYING = new Limits(2_000_000, 5_000_000);
 
     private static final int MOST_STRETCHES = 16;
 
@@ -66,7 +66,7 @@ final class StretchQueue {
         return !stretches.isEmpty()
                 && !broken
                 && stretches.getLast().plan.kind() != Stretch.Kind.ALONE
-                && spentNs < limits.restAfterNs
+                && spentNs + cost.estimateNs(bytes) < limits.restAfterNs
                 && stretches.size() < MOST_STRETCHES
                 && cost.estimateNs(bytes) < limits.aheadNs;
     }
