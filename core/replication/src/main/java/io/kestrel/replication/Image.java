@@ -5,8 +5,10 @@ import org.agrona.DirectBuffer;
 
 /** A state machine's state at one moment, handed over piece by piece while the machine goes on changing. */
 public interface Image {
+    int LEAST_ROOM_BYTES = 4 << 10;
+
     /**
-     * Puts the next bytes into {@code chunk}, which has at least 4 KiB free. Called on the loop, between entries.
+     * Puts the next bytes into {@code chunk}, which has at least {@link #LEAST_ROOM_BYTES} free. Called on the loop, between entries.
      *
      * @return whether more is to come
      */

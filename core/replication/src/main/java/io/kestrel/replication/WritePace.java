@@ -28,6 +28,11 @@ public final class WritePace {
         hurried = true;
     }
 
+    /** Whether so little has lately been written that time is about to be lost. */
+    public boolean isBehind() {
+        return hurried || allowance.savedNs(platform.nanoTime()) >= DutyCycle.TICK_NS * 4 / 5;
+    }
+
     public boolean allowsMore() {
         return hurried || !allowance.isSpent(platform.nanoTime());
     }

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ public final class Snapshots {
     /** The loop fills one while the worker packs and writes the other. */
     private static final int CHUNK_BUFFERS = 2;
 
+    /** A step takes some 30 us. A whole chunk at once, before the turn's entries, added a tenth to a trade's wait: see journal/slowest-trades.md. */
+    private static final int STEPS_A_CHUNK = 16;
+
     private record Piece(Optional<DirectBuffer> bytes, boolean sound) {
         static final Piece GONE = new Piece(Optional.empty(), true);
         static final Piece PAST_MENDING = new Piece(Optional.empty(), false);
@@ -55,7 +59,7 @@ public final class Snapshots {
     private final Disk disk;
     private final Worker worker;
     private final StateMachine machine;
-    private final Deque<ByteBuffer> spareChunks = new ArrayDeque<>();
+    private final Deque<ImageChunk> spareChunks = new ArrayDeque<>();
 
     /** Those of the valid snapshot, and of the earlier ones that it goes on from. */
     private final Set<Long> validIds = new HashSet<>();
@@ -240,11 +244,24 @@ public final class Snapshots {
         copy = new Copy(snapshot, image, partial);
     }
 
-    /** Goes on copying. Call it only while the machine is at rest. */
+    /** Fills a whole chunk, if the loop has had too little spare time to keep the pace. Call it only while the machine is at rest. */
     public void poll() {
-        if (copy != null && copy.unwritten < CHUNK_BUFFERS && pace.allowsMore()) {
-            copy.next();
+        if (copy != null && copy.mayGoOn() && pace.isBehind()) {
+            copy.step(pieceBytes(), Runnable::run);
         }
+    }
+
+    /**
+     * Copies so little that an entry which comes meanwhile hardly waits. Call it only while the machine is at rest and has nothing to do.
+     *
+     * @param aside runs the copying itself, and returns when that has ended
+     * @return whether it could copy more at once
+     */
+    public boolean useSpareTime(Executor aside) {
+        if (copy != null && copy.mayGoOn()) {
+            copy.step(Math.max(Image.LEAST_ROOM_BYTES, pieceBytes() / STEPS_A_CHUNK), aside);
+        }
+        return copy != null && copy.mayGoOn();
     }
 
     /** Takes an image to the disk, a chunk at a time. */
@@ -253,6 +270,7 @@ public final class Snapshots {
         private final Image image;
         private final Partial partial;
         private final long startNs = platform.nanoTime();
+        private @Nullable ImageChunk filling;
         private int unwritten;
 
         /** Used only by the worker. */
@@ -270,32 +288,43 @@ public final class Snapshots {
                     () -> {});
         }
 
-        void next() {
-            ByteBuffer chunk = spareChunks.isEmpty() ? ByteBuffer.allocate(pieceBytes()) : spareChunks.remove();
-            boolean more = image.writeTo(chunk.clear());
-            int length = chunk.position();
-            int frontBytes = length - image.runBytes();
-            pace.onWrite(length);
-            partial.imageBytes += length;
+        boolean mayGoOn() {
+            return unwritten < CHUNK_BUFFERS && pace.allowsMore();
+        }
+
+        void step(int mostBytes, Executor copier) {
+            if (filling == null) {
+                filling = spareChunks.isEmpty() ? new ImageChunk(pieceBytes()) : spareChunks.remove();
+            }
+            ImageChunk chunk = filling;
+            int before = chunk.length();
+            copier.execute(() -> chunk.fillFrom(image, mostBytes));
+            if (!this.equals(copy)) {
+                // A leader's snapshot has taken its place meanwhile.
+                return;
+            }
+            pace.onWrite(chunk.length() - before);
+            partial.imageBytes += chunk.length() - before;
+            if (chunk.isFull() || chunk.isLast()) {
+                handOver(chunk);
+            }
+        }
+
+        private void handOver(ImageChunk chunk) {
+            boolean last = chunk.isLast();
+            filling = null;
             unwritten++;
-            worker.run(
-                    () -> {
-                        write(chunk.slice(0, frontBytes), 0);
-                        write(chunk.slice(frontBytes, length - frontBytes), SnapshotFile.RUNS);
-                    },
-                    () -> {
-                        unwritten--;
-                        spareChunks.add(chunk);
-                    });
-            if (!more) {
+            worker.run(() -> chunk.drainTo(this::write), () -> {
+                unwritten--;
+                spareChunks.add(chunk);
+            });
+            if (last) {
                 end();
             }
         }
 
         private void write(ByteBuffer bytes, int flags) throws IOException {
-            if (bytes.hasRemaining()) {
-                partial.write(snapshot.packed() ? framer.packed(bytes, flags) : framer.plain(bytes));
-            }
+            partial.write(snapshot.packed() ? framer.packed(bytes, flags) : framer.plain(bytes));
         }
 
         private void end() {
