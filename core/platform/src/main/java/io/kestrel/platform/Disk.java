@@ -99,5 +99,10 @@ public interface Disk {
         void write(long position, ByteBuffer from) throws IOException;
 
         void sync() throws IOException;
+
+        /** The same for a file that is mostly unsynced. It takes longer, and holds up the disk's other users less. */
+        default void syncInSteps() throws IOException {
+            sync();
+        }
     }
 }

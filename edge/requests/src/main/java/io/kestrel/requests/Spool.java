@@ -1,5 +1,6 @@
 package io.kestrel.requests;
 
+import io.kestrel.platform.real.cores.Writeback;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.platform.real.disk.PrivateFiles;
@@ -109,6 +110,7 @@ final class Spool implements Closeable {
     }
 
     void sync() throws IOException {
+        Writeback.inSteps(file, channel.position() - unsyncedBytes, channel.position());
         if (!synced) {
             channel.write(ByteBuffer.wrap(new byte[] {-1}), 0);
             channel.force(false);

@@ -104,7 +104,7 @@ final class SegmentFiles {
                 () -> {
                     try (Disk.File file = disk.open(page.file())) {
                         if (!page.dropped) {
-                            file.sync();
+                            file.syncInSteps();
                         }
                         return true;
                     } catch (NoSuchFileException e) {

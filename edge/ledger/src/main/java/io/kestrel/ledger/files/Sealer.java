@@ -1,5 +1,6 @@
 package io.kestrel.ledger.files;
 
+import io.kestrel.platform.real.cores.Writeback;
 import static io.kestrel.ledger.files.SealedFile.DATA_BYTES;
 import static io.kestrel.ledger.files.SealedFile.ORDER;
 import static io.kestrel.ledger.files.SealedFile.PAGE_BYTES;
@@ -117,6 +118,7 @@ public final class Sealer implements AutoCloseable {
         for (var bytes = ByteBuffer.wrap(pages.byteArray(), 0, filled); bytes.hasRemaining(); ) {
             channel.write(bytes);
         }
+        Writeback.inSteps(unfinished, channel.position() - filled, channel.position());
         channel.force(false);
         filled = 0;
     }

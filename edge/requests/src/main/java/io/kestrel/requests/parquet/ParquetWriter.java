@@ -1,5 +1,6 @@
 package io.kestrel.requests.parquet;
 
+import io.kestrel.platform.real.cores.Writeback;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.kestrel.platform.real.disk.PrivateFiles;
 import io.kestrel.protocol.Checksum;
@@ -54,6 +55,7 @@ public final class ParquetWriter implements Closeable {
     static final String NOTE_KEY = "kestrel";
     private static final int ZSTD_LEVEL = 1;
 
+    private final Path path;
     private final List<Column> columns;
     private final FileChannel channel;
     private final CheckedOutputStream file;
@@ -72,6 +74,7 @@ public final class ParquetWriter implements Closeable {
 
     /** It replaces any file that is there. */
     public ParquetWriter(Path path, List<Column> columns) throws IOException {
+        this.path = path;
         this.columns = columns;
         batch = new long[Encoder.BATCH_ROWS][columns.size()];
         var scratch = new Encoder.Scratch();
@@ -117,6 +120,7 @@ public final class ParquetWriter implements Closeable {
                 words((int) file.getChecksum().getValue(), Checksum.extend(0, new UnsafeBuffer(footer.toByteArray()))));
         footer.writeBytes(words(footer.size(), MAGIC));
         footer.writeTo(file);
+        Writeback.inSteps(path, 0, channel.size());
         channel.force(true);
     }
 

@@ -18,6 +18,12 @@ public final class Libc {
 
     public static native int ppoll(int[] watched, long count, @Nullable Pointer timeout, long[] blockedSignals);
 
+    static native int open(String path, int flags);
+
+    static native int close(int descriptor);
+
+    static native int sync_file_range(int descriptor, long fromBytes, long bytes, int flags);
+
     static native int getpriority(int which, int who);
 
     static native int sched_getaffinity(int thread, long bytes, long[] cores);

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kestrel.platform.Disk;
+import io.kestrel.platform.real.cores.Writeback;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -94,7 +95,7 @@ public final class FileDisk implements Disk, Closeable {
 
     /** Opens any file for reading alone, with no lock. */
     public static File reading(Path file) throws IOException {
-        return new OpenFile(FileChannel.open(file, READ));
+        return new OpenFile(file, FileChannel.open(file, READ));
     }
 
     @Override
@@ -116,7 +117,7 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public File create(String name) throws IOException {
-        return new OpenFile(reclaimer.open(PrivateFiles.file(resolve(name)), READ, WRITE));
+        return new OpenFile(resolve(name), reclaimer.open(PrivateFiles.file(resolve(name)), READ, WRITE));
     }
 
     @Override
@@ -131,7 +132,7 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public File open(String name) throws IOException {
-        return new OpenFile(reclaimer.open(resolve(name), READ, WRITE));
+        return new OpenFile(resolve(name), reclaimer.open(resolve(name), READ, WRITE));
     }
 
     @Override
@@ -196,7 +197,7 @@ public final class FileDisk implements Disk, Closeable {
         }
     }
 
-    private record OpenFile(FileChannel channel) implements File {
+    private record OpenFile(Path path, FileChannel channel) implements File {
         @Override
         public long size() throws IOException {
             return channel.size();
@@ -232,6 +233,12 @@ public final class FileDisk implements Disk, Closeable {
         @Override
         public void sync() throws IOException {
             channel.force(false);
+        }
+
+        @Override
+        public void syncInSteps() throws IOException {
+            Writeback.inSteps(path, 0, channel.size());
+            sync();
         }
 
         @Override
