@@ -261,6 +261,10 @@ public final class OmsProgram implements Program {
 
     @Override
     public void onReceiptsProposed(String stream, long lastSequence) {
+        if (node.config().kafka().isEmpty()) {
+            // Their results are one message behind, since the bus relays them at once.
+            node.replica().expectAnother();
+        }
         for (int i = 0; i < intakes.size(); i++) {
             intakes.get(i).onReceiptsProposed(stream, lastSequence);
         }
