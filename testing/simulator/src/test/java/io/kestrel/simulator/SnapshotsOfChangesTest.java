@@ -31,10 +31,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node's snapshots of a state that is written all the while. Whatever is loaded must be the state at its index. */
 @SuppressWarnings("NullAway.Init")
@@ -53,6 +56,8 @@ class SnapshotsOfChangesTest {
     private Snapshots snapshots;
     private int rules = 7;
     private int firstWords = 40_003;
+    private BooleanSupplier hasSpareTime = random::nextBoolean;
+    private int spareSteps;
     private long lastIndex;
     private long wantedIndex;
 
@@ -93,6 +98,18 @@ class SnapshotsOfChangesTest {
         restart();
 
         assertThat(log).last().asString().contains("with changes from 3 more files");
+        requireRight(machine, snapshots.valid());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itIsCopiedInSpareTimeIfThereIsAnyAndOtherwiseAllTheSame(boolean idle) {
+        hasSpareTime = () -> idle;
+        host.start();
+        take(3);
+        restart();
+
+        assertThat(spareSteps > 0).isEqualTo(idle);
         requireRight(machine, snapshots.valid());
     }
 
@@ -226,7 +243,10 @@ class SnapshotsOfChangesTest {
             snapshots.take(lastIndex, 1, 0, ROLL, Agreement.Confirmed.NONE, !snapshots.isLong());
         }
         snapshots.poll();
-        return false;
+        return hasSpareTime.getAsBoolean() && snapshots.useSpareTime(step -> {
+            spareSteps++;
+            step.run();
+        });
     }
 
     private final class Scribbler implements StateMachine {
