@@ -22,6 +22,8 @@ final class Lane implements Worker {
         this.jobs = jobs;
         this.loop = loop;
         thread = Executors.newSingleThreadExecutor(urgency.daemons(name));
+        // A thread inherits its starter's cores. Later, that could be the one core that is kept for a leader's loop.
+        thread.execute(() -> {});
     }
 
     @Override

@@ -52,6 +52,15 @@ class EventLoopTest {
     }
 
     @Test
+    void aWorkersThreadStartsBeforeTheLoopCanHaveACoreToItself() {
+        loop.call(() -> loop.worker("unused"));
+
+        assertThat(Thread.getAllStackTraces().keySet())
+                .extracting(Thread::getName)
+                .contains("server-unused");
+    }
+
+    @Test
     void aJobThatHangsShowsUntilItEnds() {
         CompletableFuture<Boolean> begun = new CompletableFuture<>();
         CompletableFuture<Boolean> released = new CompletableFuture<>();
