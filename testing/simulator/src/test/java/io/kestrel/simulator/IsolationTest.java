@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Trade;
+import io.kestrel.stream.Positions;
 import io.kestrel.simulator.exchange.ExchangeSize;
 import io.kestrel.simulator.exchange.SettlingConsumer;
 import io.kestrel.simulator.exchange.SimReplica;
@@ -107,15 +108,25 @@ class IsolationTest {
     private static void assertThatTheFirstGroupsTrade(Scenario scenario) {
         SettlingConsumer settlement = scenario.exchange.settlement();
         SimReplica oms = scenario.awaitLeader("oms-1");
-        for (int round = 0; round < 5; round++) {
-            long settledId = settlement.committedId("trades-1");
+        SimReplica matching = scenario.awaitLeader("matching-1");
+        long settledId = settlement.committedId("trades-1");
+        int roundsWithTrades = 0;
+        // A round's random orders need not cross, so each step of their way is checked in every round.
+        for (int round = 0; round < 10 && roundsWithTrades < 5; round++) {
+            long orderId = scenario.output(oms, "orders-1-1").last().id();
+            long resultId = scenario.output(matching, "results-1").last().id();
             tradeAndRest(scenario);
             NodeStatus.Output orders = scenario.output(oms, "orders-1-1");
-            assertThat(orders.publishedId()).isEqualTo(orders.last().id());
-            assertThat(settlement.committedId("trades-1"))
-                    .isGreaterThan(settledId)
-                    .isEqualTo(scenario.output(oms, "trades-1").last().id());
+            assertThat(orders.publishedId()).isGreaterThan(orderId).isEqualTo(orders.last().id());
+            assertThat(Positions.of(scenario.statusOf(oms)).received("results-1").id())
+                    .isGreaterThan(resultId)
+                    .isEqualTo(scenario.output(matching, "results-1").last().id());
+            long tradeId = scenario.output(oms, "trades-1").last().id();
+            assertThat(settlement.committedId("trades-1")).isEqualTo(tradeId);
+            roundsWithTrades += tradeId > settledId ? 1 : 0;
+            settledId = tradeId;
         }
+        assertThat(roundsWithTrades).isEqualTo(5);
         assertThat(scenario.exchange.traders().pressureRefusals()).isZero();
         scenario.healAndAudit();
     }
