@@ -47,20 +47,20 @@ No one cause has more than a third of them.
 
 | Cause | How we knew | Now |
 | --- | --- | --- |
-| A ledger syncs a sealed part, as requests of up to 4 MB | Spells of 10 to 23 ms in which a log waited 3 to 7 ms behind one. They held 12 to 20% of the slowest trades, on two machines | `Writeback` has large files written 64 KiB at a time |
+| A ledger syncs a sealed part, as requests of up to 4 MB | Spells of 10 to 23 ms in which a log waited 3 to 7 ms behind one. They held 20% of the slowest trades on a second machine, at half the rate. On the first, a thread that began during the trace did the same. With steps, a trace showed no such request | `Writeback` has large files written 64 KiB at a time |
 | A snapshot sweeps 256 KiB before the turn applies, and under the lock that the log's thread needs | Pausing snapshots took 10 to 14% off the wait | It sweeps 16 KiB at a time, with the lock released, when the loop has nothing to do. It falls back to whole chunks if that does not keep its pace |
 | A leader's loop is queued on its own core, behind a thread that began during the trace | 66 times, for 91 ms in all. One spell held 32% of the slowest | A worker's thread began with its first job, and inherited the loop's one core for up to 0.5 s. It now starts with the node. That it was this thread is by reading |
 | Results wait for the sync that their receipts have just started | Order management made 1,805 entries and 1,269 syncs a second, for 600 entries of requests | Receipts wait for the next entry, for a sync's time and at most 0.4 ms. Not on Kafka |
-| Order management's apply takes 7 ms more, while running | One spell, with 20% | SLOWAPPLY |
+| Order management's apply takes 7 ms more, while running | One spell, with 20% | Not found. The start of a snapshot and the first touch of a page are the suspects |
 | The generator is late | Most of the slowest 2% in one trace | Not the cluster's |
 
-Java's pauses were not among the sixteen largest parts. Nor were segment rolls, trims or deleted files.
+Java's pauses were not among the sixteen largest parts. Nor did segment rolls, trims or deleted files show in the disk's trace.
 
 ## Each switch by itself
 
 Percent of a trade's p50 / p99. One standard error is 2 / 4. A column is one fit, headed by the seconds that the host withheld in each of its runs of 45 or 50 s.
 
-| | 3 | 82, 45 | 282, 3 | LASTW | Kept |
+| | 3 | 82, 45 | 282, 3 | 397, 2 | Kept |
 | --- | --- | --- | --- | --- | --- |
 | Snapshots pause | -14 / -12 | | | | |
 | Only their copying pauses | | | -10 / -9 | | |
@@ -71,7 +71,7 @@ Percent of a trade's p50 / p99. One standard error is 2 / 4. A column is one fit
 | The bus syncs results only with the next trades | -3 / -4 | -4 / -5 | | | No, see below |
 | Log threads are real-time | | | -6 / -2 | | No, see below |
 | Zeroing pauses | -4 / -3 | | | | |
-| A spare comes in after 1.4 syncs' time, not 2 | | -3 / -3 | | | PATKEPT |
+| A spare comes in after 1.4 syncs' time, not 2 | | -3 / -3 | | -2 / -3 | No. The one quiet run gave 0 / -2 |
 | No message for a commit, unless the follower has readers | | -2 / 0 | | | No |
 | The bus syncs `changes` with its next entry | -2 / -1 | | | | No |
 | Requests join the commit of results | | +3 / -1 | | | No |
@@ -79,7 +79,8 @@ Percent of a trade's p50 / p99. One standard error is 2 / 4. A column is one fit
 | The leader's log thread shares its loop's core | -2 / 0 | | +4 / 0 | | No |
 | All three of a group's do | +3 / +6 | | | | No |
 
-A pause crowds the same work into the other slices, so those rows overstate the cost by up to a half.
+A pause crowds the same work into the other slices, so those rows overstate the cost by up to a half. **Each gain that was kept is within two standard errors,** and the quiet run of the third column gave only -1 / -4 for spare time.
+The last column's error is 4 / 6. It was meant to time the kept changes together, but a fault in the script left them all unswitched, and identical variants differed by up to 2%.
 
 ## Not taken
 

@@ -1,8 +1,8 @@
 package io.kestrel.requests;
 
-import io.kestrel.platform.real.cores.Writeback;
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.platform.real.cores.Writeback;
 import io.kestrel.platform.real.disk.PrivateFiles;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Checksum;

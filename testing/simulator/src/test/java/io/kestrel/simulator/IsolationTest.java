@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Trade;
-import io.kestrel.stream.Positions;
 import io.kestrel.simulator.exchange.ExchangeSize;
 import io.kestrel.simulator.exchange.SettlingConsumer;
 import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
+import io.kestrel.stream.Positions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,8 +117,12 @@ class IsolationTest {
             long resultId = scenario.output(matching, "results-1").last().id();
             tradeAndRest(scenario);
             NodeStatus.Output orders = scenario.output(oms, "orders-1-1");
-            assertThat(orders.publishedId()).isGreaterThan(orderId).isEqualTo(orders.last().id());
-            assertThat(Positions.of(scenario.statusOf(oms)).received("results-1").id())
+            assertThat(orders.publishedId())
+                    .isGreaterThan(orderId)
+                    .isEqualTo(orders.last().id());
+            assertThat(Positions.of(scenario.statusOf(oms))
+                            .received("results-1")
+                            .id())
                     .isGreaterThan(resultId)
                     .isEqualTo(scenario.output(matching, "results-1").last().id());
             long tradeId = scenario.output(oms, "trades-1").last().id();

@@ -243,10 +243,11 @@ class SnapshotsOfChangesTest {
             snapshots.take(lastIndex, 1, 0, ROLL, Agreement.Confirmed.NONE, !snapshots.isLong());
         }
         snapshots.poll();
-        return hasSpareTime.getAsBoolean() && snapshots.useSpareTime(step -> {
-            spareSteps++;
-            step.run();
-        });
+        return hasSpareTime.getAsBoolean()
+                && snapshots.useSpareTime(step -> {
+                    spareSteps++;
+                    step.run();
+                });
     }
 
     private final class Scribbler implements StateMachine {

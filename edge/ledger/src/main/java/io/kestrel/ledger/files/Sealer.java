@@ -1,6 +1,5 @@
 package io.kestrel.ledger.files;
 
-import io.kestrel.platform.real.cores.Writeback;
 import static io.kestrel.ledger.files.SealedFile.DATA_BYTES;
 import static io.kestrel.ledger.files.SealedFile.ORDER;
 import static io.kestrel.ledger.files.SealedFile.PAGE_BYTES;
@@ -9,6 +8,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.platform.real.cores.Writeback;
 import io.kestrel.platform.real.disk.PrivateFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package io.kestrel.requests.parquet;
 
-import io.kestrel.platform.real.cores.Writeback;
 import com.github.luben.zstd.ZstdCompressCtx;
+import io.kestrel.platform.real.cores.Writeback;
 import io.kestrel.platform.real.disk.PrivateFiles;
 import io.kestrel.protocol.Checksum;
 import java.io.ByteArrayOutputStream;

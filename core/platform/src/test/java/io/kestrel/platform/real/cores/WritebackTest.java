@@ -24,7 +24,8 @@ class WritebackTest {
     void aDistantDiskGetsStepsThatKeepUp() {
         long stepNs = 5_000_000;
 
-        assertThat(stepsThatEachTake(stepNs)).hasSizeLessThan((int) (TO_BYTES * Writeback.MOST_NS_PER_BYTE / stepNs) + 3);
+        assertThat(stepsThatEachTake(stepNs))
+                .hasSizeLessThan((int) (TO_BYTES * Writeback.MOST_NS_PER_BYTE / stepNs) + 3);
     }
 
     @Test
