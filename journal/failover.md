@@ -116,4 +116,4 @@ So this is probably competition for one machine's cores, which separate hosts wo
 | A third loop in each gateway | 72, 78, 110 |
 | That, with every node's compilers at nice 10 | 89, 111, 98 |
 
-**The aim is missed.** The least for the kill is the 6 ms of the timeline above, and an answer's usual wait. Not tried: touching the heap later, and confining a starting node to two cores.
+**The aim is missed.** The least for the kill is the 6 ms of the timeline above, and an answer's usual wait. A restarted replica [now compiles on two cores](restart-under-load.md). Touching the heap later was not tried.

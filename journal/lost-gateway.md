@@ -20,3 +20,16 @@ Bystanders gained nothing, so it was not kept. **The aim is missed:** three time
 
 **What is left.** The worst second is the one in which traders come back, and not the one in which they dial. So the suspects are still their resent requests and the scans for their missed reports, which run on a follower
 that commits need. Neither has been profiled. This crowd also dials at its client's own pace; independent traders would all dial at once, and spreading might pay then.
+
+## A loop in reserve
+
+369196c0 (reverted) gave each gateway one more loop, which did the accepting, and took any crowd of new connections while the others were trading. So the logons, resends and scans left the bystanders' loops altogether.
+The load was as above, with two loops each, in one run each on a quiet host. Cells are a p99 in ms.
+
+| | Withheld, s | Bystanders before | In seconds 1, 2, 3 | The crowd in seconds 1 to 3 |
+| --- | --- | --- | --- | --- |
+| **As built** | 2 | 10 | 19, 25, 10 | 893, 1,393, 16 |
+| With the reserve | 1 | 11 | 23, 25, 10 | 741, 1,368, 69 |
+
+**It gained nothing,** so the bystanders' time is not lost in their gateway's loop. That leaves the replicas, which check the keys and serve the scans, or the cores that the crowd's own processes take on this one machine.
+On a quiet host the cost is two and a half times the usual wait, for two seconds.
