@@ -43,7 +43,7 @@ A shrunken window made the busiest wait 25 s where they had waited 22, if nothin
 ## The leader's queue
 
 The leader let 1 MiB of requests into its log, and receipts and results waited behind them. On a slow host that was a quarter of a second for each of a trade's two passes, and the leader saw no queue of its own at all.
-The limit is now what it applies in 4 ms and two commits.
+The limit is now what it applies in 10 ms and two commits. It was 4 ms at first, which [was too little](top-rate.md#on-a-cluster).
 
 A gateway's batches are cut at 16 KiB, where they were at 64. The leader gives loops their turns a batch at a time, and a slow one confirmed each loop so seldom that it looked like a stall. That was by arithmetic.
 
