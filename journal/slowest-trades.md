@@ -7,7 +7,7 @@ Three quiet runs of c8f484ea gave 6.5 / 13.2, 5.8 / 10.9 and 6.0 / 12.3, in turn
 
 ## Method
 
-The machine is a 32-core AMD EPYC virtual machine that ran nothing else, with fsync on and every answer checked. The switches, stamps and scripts are a patch in TRIALHASH.
+The machine is a 32-core AMD EPYC virtual machine that ran nothing else, with fsync on and every answer checked. The switches, stamps and scripts are a patch in 54d56426.
 
 - **Traces.** Every replica stamps each step of each entry. `scripts/tail-causes` finds the member that each commit of a sampled trade waited for, and joins its steps with the kernel's trace of the scheduler and the disk.
   Tracing adds a quarter to the wait, and no traced run on that machine was wholly quiet.

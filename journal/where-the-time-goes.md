@@ -71,7 +71,7 @@ pair of one sitting, on a trial build with a switch, and the second is the best 
 | **A trade's p50 / p99** | **8.5 / 16.7** | **5.5 / 11.1** | **7.0 / 14.4** | **3.2 / 4.3** |
 | The cluster's cores | 15.8 | 15.4 | 16.9 | |
 
-The applies are nearly gone from the wait. The commits and the way in now hold three quarters of it. Followers' log threads still wait for a core for 55 to 80% as long as they run,
+[Later traces](slowest-trades.md) split the commits further. The applies are nearly gone from the wait. The commits and the way in now hold three quarters of it. Followers' log threads still wait for a core for 55 to 80% as long as they run,
 and gateways' loops use over 6 cores, four fifths of that in the kernel.
 
 The negative cell in the first table came from the generator, which knows only when it had written everything. `bench` now ends that stage no later than the request's arrival.
