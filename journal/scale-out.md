@@ -146,3 +146,86 @@ One machine cannot hold four groups of each kind at their peak: one of each fill
 
 The smallest cluster that answers them has, for each set of groups, a machine for each of the nine replicas and the two gateways, one for three ledgers, and one for the load.
 Two more record and check. The sets also run as separate venues, at the same time. That shows what the same machines carry when the groups share nothing.
+
+## The answers
+
+**Groups add up: four carried 4.3 times the mean of the same machines as four venues, going by the median wait, and 3.0 times going by a p99 of 0.5 s.
+The aim of 3.2 times at a p99 of 50 ms is missed.** Four groups never had that p99, at any rate, and only one venue of one group had it for several seconds under load.
+The limit of a group is its applying thread, and the tail is set by whichever machines' hosts withhold most.
+
+## The method
+
+54 virtual machines (AMD EPYC) of 4 cores, or 8 for load and recording, with TLS and default settings but for each group's own three ledgers. The least round trip was 2 to 3 ms, through a
+software tunnel that uses the machines' cores. **The hosts withheld from 0 to 2.7 of a machine's 4 cores,** mostly for tens of seconds at a time. There were seven borrowings, of 216 core-hours in all, each on other machines.
+
+The load is `testing/lab/spread` with `shifting` and 610 instruments, so that the hot one changes its group each second. The busiest matching group gets 31%. Each order-management group has 96 traders with a skew of 0.2, who send
+every 3 ms; that delay counts as wait. Every record was checked and right, unless a run is marked. A ramp lasts 22 to 26 s, and overstates what would be held.
+
+## The rate
+
+Cells are millions of requests a second: the last second of a ramp in which a trade's wait was within the limit. Venues in one row ran at the same time. Each row is one run.
+
+| Build, borrowing | Groups | p50 of 200 ms | p99 of 500 ms |
+| --- | --- | --- | --- |
+| 1eaa17e6 without the queue of stretches, third | 1 | 0.98, 0.52, 0.92, 0.75 | The same |
+| | 4 | 3.4 | 2.4 |
+| abf0dcf7, sixth | 1 | 1.00, 0.55, 0.90, 0.95 | 1.00, 0.55, 0.85, 0.90 |
+| | 2 | 1.3, 1.9 | 1.3, 1.6 |
+| | 4 | None: all of one group was on poor hosts, and the script ended the run, unchecked, after 90 s | |
+| abf0dcf7, seventh | 4 | 4.0 | 2.8 |
+| 0.6.0, sixth | 1 | 1.10, 0.85, 1.30 or more, 0.30 | The same |
+
+**One group may be slower than 0.6.0's at the top:** three of the four venues went further on it. That is one round on drifting hosts, and was not followed up.
+At 300,000/s, a trade's p50 / p99 were 36 / 82, 36 / 86, 41 / 164 and 161 / 884 ms, and on 0.6.0 a minute later 97 / 393, 64 / 370, 169 / 1,058 and 740 / 1,547.
+The recorder may still have been checking the first run during the second, so that shows little.
+
+## A machine is lost
+
+Four groups at 2 million/s, on abf0dcf7. After 19 s the machine of an order-management leader was cut off silently, for good. Its successor led within about 0.3 s. All 50 million requests were accepted and right.
+In the 20 steady seconds a trade took 35 ms at the median, 440 at p99 and 1.1 s at worst. Each second's p99 was 73 to 341 ms before and 85 to 697 after, so the loss hardly stands out from the hosts' noise.
+An earlier try at 2.4 million/s, on worse hosts, hit a follower. It was right too, but 22 s behind at p99 before the cut.
+
+## The profile and the roofline
+
+At 500,000 requests a second for each group, from one profiled run each, before the changes below.
+
+| | One group | Four |
+| --- | --- | --- |
+| Order management's applying, on a follower, without its polling | 0.87 us a request | 0.87 |
+| Its log's entries a second | 2,100 | 4,400 |
+| TCP segments into its leader, a second | 34,000 | 55,000 |
+| Calls for revocations to that leader, a second | 10 | 38 |
+| `Watch` messages to it | 530 | 1,800 |
+
+0.87 us allows 1.15 million/s for a group on these machines, and 4.6 million for four. Offered more than that, each group applied 0.7 to 1.1 million, alone or as one of four.
+What grows with the groups falls on the leader's loop, which has time left. So the streams between groups were not paced. With many more groups they may have to be.
+
+An order takes about seven round trips, or 15 to 20 ms here, and the median at a low rate was 25 to 40. A p99 of 50 ms needs hosts that do not stop a core for tens of milliseconds.
+With four groups, a trade depends on any of three times four leaders, and on their quickest followers.
+
+One crowded machine showed only the fixed costs. At 40,000/s with one replica a group, the cluster took 1.7 cores with one group of each kind and 3.3 with two, half of it in the compilers. Four did not get through `verify` in time on 4 shared cores.
+
+## What was changed
+
+| Change | Gain by itself |
+| --- | --- |
+| The warm-up has second groups (1eaa17e6) | Order management's optimising compiler took 3.3 s of the first 10 under load, against 4.6, and 3.0 with one group. One run each. The rest remains because 13 s is too short on 4 cores |
+| A query waits for the machine's rest, and the loop does not (797426e0) | The busy loops' samples that waited for the machine fell from 4.9% to 0.3%, in one profiled pair. On a poor host those calls had taken 13% of the leader's time. No gain in the waits could be seen |
+| A leader gives way if its host withholds its time (813a1009) | **Not shown in turn.** Before it, a leader that was given 45% of its time kept the lead for a minute, beside a follower that was mostly given 70 to 95%, and the p99 reached 33 s at 600,000/s a group. In the runs in turn, no old leader of order management had such a host |
+
+Those runs in turn had four groups at 2.4 million/s. With the last two changes, a trade's p50 / p99 were 81 / 7,213, 131 / 5,366 and 93 / 4,903 ms. Without them they were 73 / 3,185 and 132 / 4,497, and a third was not checked in time.
+
+## What failed, and wrong guesses
+
+- **Gateways that send their traders away from a poor host** were in those runs, and are the likely reason that they were worse. The group's other gateway was often as poor, and then had everybody. abf0dcf7 took that out.
+- **The first runs measured one trader's limit.** With the usual skew and 64 traders a group, the busiest has 3.5 to 4% of all requests, and a connection carries about 42,000 a second. Four groups' p99 then
+  rose from 2 million/s while the median stayed low. The runs of 0.1.0 had as few traders; whether they met the same limit is not known.
+- **The very first run measured the load machine's tunnel,** at 114,000 segments a second with a tenth sent again. Hence the batches.
+- **We guessed that the leader's limit on unapplied requests starves it on jittery hosts.** In two overloaded runs, unchecked, it was lifted to 1 MiB for 3 s at a time, with and without the gateways' shrinking window.
+  The rate applied differed by less than from one second to the next, and the time from proposal to release went from about 40 ms to 90.
+
+## What is left
+
+- A gateway on a poor host holds up its traders for seconds. Each group probably needs more than two, and a trader a way to choose.
+- For the first two or three seconds of a sudden full load, order management applied a quarter to a half of its rate, with one group too.
+- Three ledgers on 4 cores used 2.8 to 3.7 of them, a third of that in sealing requests, which is also where they start cold. Their lag was not measured. By default every ledger takes every group.
