@@ -21,7 +21,7 @@ Of the entries that waited together only the first is logged.
 Watching starts once the node is built, since loading a large snapshot is no stall and has its own line. We first took "has a duty cycle" for that, but a node has one before it loads.
 
 We first watched every worker. A model that tested the API found a line for each healthy ledger every few seconds, since a ledger's and an API's workers rest within their jobs. Only a replica's are watched now, whose jobs are single steps on a disk.
-So a ledger's slow database is not logged as a stall; its status names it.
+So a ledger's slow database is not logged as a stall.
 
 ## Times in `trace`
 
