@@ -88,7 +88,12 @@ At 300,000 requests/s, one run on a machine of its own, whose host withheld 59 c
 | The same after 100 s | 20 / 54 / 77 | 10 / 34 / 57 |
 
 The bus was level 4.0 s after it was started, and 5.1 s after the longer outage, when 15.7 million results waited in 305 MB. The ledgers then needed about 12 s.
-No outage of over 100 s was run, so none passed the 107 s at which 0.6.0 closed. The evidence beyond that is that open orders stay level.
+At that rate no outage of over 100 s was run, so none passed the 107 s at which 0.6.0 closed. The evidence beyond that is that open orders stay level.
+
+**Ten minutes ran once, at only 10,000 requests/s:** `kestrel drill fills-without-bus --scale 20 --rate 10000`, on four cores of a host whose load average was 110 to 190, with 389 s withheld. Matching's leader was killed halfway.
+Order management settled 3.4 million results without the bus, no order was refused, and the record of 6.2 million requests was right. The bus was level 7.3 s after its start. But one result waited 3.2 s and the answers' p99 was 6 s.
+The logs show threads that stalled for seconds on 0 to 5% of a core, and gateways that sent traders away for lack of one. So this shows the length, and neither the rate nor the waits. 0.6.0's table would not have filled at this rate either.
+The drill's tape had let the book grow, which would have filled that table in ten minutes at the peak whatever the bus did. It is now the steady one.
 
 ## What the existing tests found
 

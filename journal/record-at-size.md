@@ -59,5 +59,5 @@ One cluster with three SQLite ledgers made 20.1 million trades, on 10 cores of a
 
 | | Took | Aim |
 | --- | --- | --- |
-| `verify` | 22.3 and 21.2 s | 40 s for 70 million. At this rate those take 75 s on 10 cores, as three ledgers share them. **It was not run at that size, or on 32 cores** |
+| `verify` | 22.3 and 21.2 s | 40 s for 70 million. At this rate those take 75 s on 10 cores, as three ledgers share them. With one text for a span, that should be about 40 s. **It was not run at that size, on 32 cores, or as a whole since that change** |
 | A statement of 629,000 lines, about 315,000 trades | 3.6, 3.3 and 3.3 s | 3 s for 350,000. **Missed narrowly.** |
