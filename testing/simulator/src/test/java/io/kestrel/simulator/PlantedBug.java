@@ -75,7 +75,7 @@ enum PlantedBug {
             "replication/raft/Applier",
             "last.kind() == Stretch.Kind.COMMITTED &&",
             "",
-            () -> new QueuedStretchesTest().barriersPausesAndUndosAmongThemLeaveEachCommandDeliveredOnceAndInOrder()),
+            () -> new QueuedStretchesTest().whatFollowsAnEarlyStretchCanBeUndoneAlthoughItIsCommitted()),
     STAGED_OUTPUT_DELIVERED_BEFORE_ITS_COMMIT(
             "replication/raft/Uncommitted",
             "steps.getFirst().lastIndex() <= commitIndex",

@@ -40,6 +40,7 @@ class QueuedStretchesTest {
 
     private final World world = new World(1);
     private final List<Integer> delivered = new ArrayList<>();
+    private int offered = COMMANDS;
     private int proposed;
     private int stretches;
     private int rests;
@@ -59,13 +60,40 @@ class QueuedStretchesTest {
         applyAll(100);
     }
 
-    private void applyAll(int oddOneIn) {
-        SimHost host = world.addHost("a", (platform, disk, pad) -> {
+    /** The queue fills with early stretches while the worker hangs, and the commit passes them. An undo would still go back over all. */
+    @Test
+    void whatFollowsAnEarlyStretchCanBeUndoneAlthoughItIsCommitted() {
+        SimHost host = addHost(Integer.MAX_VALUE);
+        host.setStepNs(1);
+        offered = 0;
+        host.start();
+        world.runFor(3 * World.SECONDS);
+
+        // A check in the log would empty the queue, and falls into few of these rounds.
+        for (int round = 0; round < 10; round++) {
+            host.disk().setHung("apply", true);
+            offered += 200;
+            world.runFor(30 * World.MILLIS);
+            host.disk().setHung("apply", false);
+
+            assertThat(world.runUntil(() -> delivered.size() == offered, World.SECONDS))
+                    .isTrue();
+        }
+
+        assertThat(delivered).isSorted();
+    }
+
+    private SimHost addHost(int oddOneIn) {
+        return world.addHost("a", (platform, disk, pad) -> {
             Replica.format(SETTINGS, disk, pad);
             Replica replica =
                     new Replica(platform, SETTINGS, KEY, disk, pad, new Checker(platform.computeWorker("apply")));
             platform.add(nowNs -> cycle(replica, nowNs, oddOneIn));
         });
+    }
+
+    private void applyAll(int oddOneIn) {
+        SimHost host = addHost(oddOneIn);
         host.setStepNs(1);
         host.setComputingSlowdown(20_000);
 
@@ -77,7 +105,7 @@ class QueuedStretchesTest {
 
     private boolean cycle(Replica replica, long nowNs, int oddOneIn) {
         replica.receive(nowNs);
-        for (; replica.isLeading() && proposed < Math.min(COMMANDS, delivered.size() + 200); proposed++) {
+        for (; replica.isLeading() && proposed < Math.min(offered, delivered.size() + 200); proposed++) {
             int draw = world.random().nextInt(oddOneIn);
             UnsafeBuffer command = new UnsafeBuffer(new byte[2 << 10]);
             command.putInt(0, proposed);
