@@ -116,3 +116,6 @@ So this link now gives a connection 0.4 s while it has no leader in sight. Other
   Replayed at 226918ea, the bystander's order came at 18.22 s and the room ran out at 18.48 s. On later code it ran out at 10.97 s. The test now waits for the leader to say so.
 
 The condition is gone. `BusOutageTest` silences the connection and then freezes the bus.
+
+**Left (outage-2).** Seed 2298 of one build kept results waiting for 1.4 s after an election. A new leader dials matching afresh, and that connection went silent before its first answer. A new link allows ten more probes, which are meant for
+a process that has just started. Dropping them would never let a member connect that is over 0.4 s away. They should end once any member has answered. That is not built yet, and it has no test.
