@@ -101,6 +101,17 @@ A trial build printed, for each second, what every gateway loop served and shed 
 The model did have the second, as a wait that swung between 140 and 300 ms and took over 5 s to get there, and its test allowed 500. It now gives 60 to 85.
 A backlog that its next turn would take whole is not shed. Without that rule a trader who had slowed down stayed heavy for ever, since a round is longer than 50 ms.
 
+**On a cluster the aims for cancels and for serving are still missed.** Each row is one surge of 7 s over 500,000/s, with every answer right. The hosts held about 0.8 to 1.1 million/s.
+
+| | Withheld, s | Surge a second | The worst answer among those due in each second, s | Served a second | Normal after, s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 35 | 2.5 million | 1.8, 1.5, 1.9, 2.1, 2.0, 1.9, 1.3 | 476,000 | 0.26 |
+| With queued stretches | 1 | 2.5 million | 1.8, 1.7, 1.5, 1.7, 2.0, 1.9, 1.2 | 616,000 | 0.21 |
+| **And the new turns** | 25 | 3 million | 2.4, 2.2, 2.1, 1.8, 1.3, 0.7, 0.35 | 234,000 | 0.09 |
+
+The wait now falls through the surge, where it had stood. But the first second's pile takes five more to clear, since refusing is then nearly all that the thread does: up to 4.2 million a second, with a fifth of its time in gaps.
+The ledgers took 5 cores for the record meanwhile. That run was before [a follower's queue was lengthened](top-rate.md#on-a-cluster).
+
 ## FIX, WebSocket and failovers
 
 A model that tested real processes flooded a slowed group over FIX and WebSocket through four elections. All of 710,000 refusals were true. **But traders who sent 20 a second were shed too,** 3,651 times. `SubmitterTest` now shows both causes.
@@ -108,6 +119,8 @@ A model that tested real processes flooded a slowed group over FIX and WebSocket
 - While refusals filled the leader, all ordinary turns together had a 65th of the bytes, and the heavy took their part of those. So a light trader did fall behind. Each run now earns an eighth of its size for those who are not being shed.
   By itself that made the heaviest catch up 0.4 s later in the model, which is how the second row above came to light.
 - A failover within an overload counted as time behind, since only a stall that began the whole queue was excused. Each trader now has that rule too (`Excuse`), and one that was being shed stays so across the stall.
+
+That flood was not run again on real processes.
 
 ## The top rate
 
