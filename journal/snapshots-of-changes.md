@@ -82,4 +82,9 @@ One run of `kestrel drill large-state --scale 5`: 5 million funded accounts and 
 **Not measured:** the full size; the times of a restart, of a rebuild and of starting everything; an answer's p99 during a snapshot; and the main job's p99 with and without this change alone.
 Snapshots now come up to five times as often, and each syncs the streams' new segments. If that shows, raise `CHANGES_EVERY_NS`.
 
+**Two runs at a tenth of the size say nothing about those aims.** They had four cores of a host whose load average was 100 to 290, and no optimising compiler. At 20,000 requests/s the record was right, a restart took 23 s, a rebuild 9 s and starting everything 29 s.
+Of that last, about 4 s were Java's start, 6 reading the snapshots and 11 replaying, with loops that got a tenth of a core. At 50,000/s a follower never caught up, and the drill gave up. No change was made on that evidence.
+
+**Read in the code, and not timed.** A member that serves a snapshot lists its folder for each piece of 256 KiB. A rebuild fetches the snapshot, loads it, fetches the output and only then takes the log, one after another.
+
 **Likely next limits.** A rebuild also fetches up to 1 GiB of reports, from one peer, with a sync for each segment. No changes are saved while a whole snapshot is being copied, which by its pace takes 13 s for 3.4 GB.
