@@ -612,3 +612,15 @@ Checked by a model that wrote none of them. The verdicts are from reading, excep
 | `MarketHistoryTest` (candles-1) | An answer for times before a gap became a refusal, as in the product. Later times must still be answered |
 | `MarketBuysTest` (shop-1) | Stricter: it runs under rules 6 and 7, and the first must not guess |
 | `SharesTest`, full disks | As strict. It waits for the leader to say that the room for refusals is used up, where it guessed 17 s. The assertions are the same |
+
+## Changed with the queue of stretches
+
+Checked by reading, by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `IsolationTest.assertThatTheFirstGroupsTrade` | As strict. It still wants five rounds with settled trades, now out of at most ten. A round without one cannot hide a stall, since every round must publish new orders and receive all new results |
+| `SubmitterTest.theHeaviestKeepsUpAmongManyThatAreShed` | Stricter: 150 ms for 500 |
+| `STRETCH_DELIVERED_BEFORE_IT_IS_APPLIED` | The same bug, planted where that condition now is |
+| `RecorderTest`, sealing in turns | Rightly gone with the mechanism. The file is again as it was before |
+| `SnapshotsOfChangesTest` | Stricter: it also copies in spare time, and no assertion changed |
