@@ -24,7 +24,8 @@ We have not traced which fix slowed the copying. One run also failed the audit's
   A member that is sent a snapshot would skip that work. So what slowed 7b976c91 may be that leaders keep more log, and not the copying. This is not confirmed at the peak.
 - Members of different groups found their leaders again within the same millisecond or so, several times. So those losses come from stalls of the delay line, which is one Python thread.
 
-It has not been run at 300,000 a second since.
+**At the peak again,** once, on 0781cd54, with 130 s of load and 22 s withheld. The leaders moved after 99 s, under the load, and the command ended after 151 s. Order management's second new member took 50 s to join.
+**The run failed its check:** a valid, funded request was refused as `overloaded`. The logs were lost, and the cause is not known, so the rest of the record is unchecked. One new member also found its leader 78 times, with the delay line up to 279 ms late.
 
 **To try.** Offer a snapshot to a member with an empty log, even if the log reaches back to the start. Have the second new member fetch its output from the first, within its own site. Print each group's backlog during the copy. Slow admission while a new member gains nothing on its leader.
 

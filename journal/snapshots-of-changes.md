@@ -79,7 +79,19 @@ A fetch has 8 MiB in flight, as it already had beside a standby. It still [comes
 One run of `kestrel drill large-state --scale 5`: 5 million funded accounts and 10 million resting orders, on 22 cores beside other work, with 65 core-seconds withheld. A time limit ended it during its last check, so it gave no verdict, and most of its figures were lost.
 `verify` had passed its ledgers. With the leader killed 1 s into a follower's restart, the bus was silent for 2.1 s. 0.6.0 had stopped for 12 s with twice the accounts and as many orders, under another script.
 
-**Not measured:** the full size; the times of a restart, of a rebuild and of starting everything; an answer's p99 during a snapshot; and the main job's p99 with and without this change alone.
+One run of `--scale 10`, with 10 million accounts and 20 million orders, at 100,000 requests/s on a machine of its own. The host withheld 136 s in 369. The record of 36 million requests was right.
+
+| | Took | Aim | Where the time went |
+| --- | --- | --- | --- |
+| A restarted follower has caught up | 7.5 s | 10 | 2.3 s reading 540 MiB |
+| A wiped one is rebuilt, across a handover | 9.8 s | 15 | 2.0 s loading |
+| Answers' p99 in the leader's snapshot | 13.1 ms, against 15.0 before | 1.5 times | It took 10.3 s |
+| The leader dies 1 s into a follower's restart | **5.8 s, missed** | 5 | The election came after 5.2 s, since it waits for that follower to load and replay |
+| Everything is killed and started | **16.9 s, missed** | 10 | About 6 s reading, all at once, and 8 more until the election, presumably a cold replay. One log thread stalled for 2.2 and 2.7 s in touching fresh memory |
+
+Nothing has been tried against those misses. Growing an array also stalled all three members for 0.5 to 0.7 s once.
+
+**Not measured:** the main job's p99 with and without this change alone.
 Snapshots now come up to five times as often, and each syncs the streams' new segments. If that shows, raise `CHANGES_EVERY_NS`.
 
 **Two runs at a tenth of the size say nothing about those aims.** They had four cores of a host whose load average was 100 to 290, and no optimising compiler. At 20,000 requests/s the record was right, a restart took 23 s, a rebuild 9 s and starting everything 29 s.
