@@ -61,6 +61,16 @@ public final class LedgerRecord implements RecordSource, AutoCloseable {
         }
     }
 
+    /** Whether a ledger is stopped on this machine, and has no database that anyone may read. */
+    public static boolean isEmptyHere(Cluster cluster, NodeConfig ledger) throws IOException {
+        if (!isStoppedHere(cluster, ledger)) {
+            return cluster.isLocal(ledger) && new SiteFolders(cluster).isOutdated(ledger);
+        }
+        try (StoredRecord database = new StoredRecord(ledger, cluster.config().id())) {
+            return !database.exists();
+        }
+    }
+
     private static Position endIn(RecordSource source, String stream) {
         long lastId = source.lastId(stream);
         if (lastId == 0) {

@@ -40,6 +40,11 @@ public final class LoggedGroups {
         require(Waiting.forResult(lacking(timeout)));
     }
 
+    /** The same for what a stopped replica has logged. */
+    public void requireInFile(OmsCall.SetMemory logged) {
+        require(lacking(logged));
+    }
+
     /** Says which order-management groups the file lacks, or nothing. Fails if none answers. */
     public Optional<String> omsGroupsNotInFile(Duration timeout) {
         return describe(Waiting.forResult(lacking(timeout)).stream()
@@ -124,12 +129,16 @@ public final class LoggedGroups {
                 first.completeExceptionally(failure.getCause());
             }
         });
-        return first.thenApply(logged -> Stream.of(
+        return first.thenApply(this::lacking);
+    }
+
+    private List<String> lacking(OmsCall.SetMemory logged) {
+        return Stream.of(
                         after("oms", logged.omsGroups()),
                         after("matching", logged.matchingGroups()),
                         after("bus", config.kafka().isEmpty() ? logged.busGroups() : 0))
                 .flatMap(names -> names)
-                .toList());
+                .toList();
     }
 
     /**

@@ -1,21 +1,28 @@
 package io.kestrel.replication.folder;
 
 import io.kestrel.platform.Disk;
+import io.kestrel.platform.Scratchpad;
 import io.kestrel.protocol.Member;
+import io.kestrel.replication.ReplicaSettings;
 import io.kestrel.replication.log.Ballot;
 import io.kestrel.replication.log.LogEntry;
+import io.kestrel.replication.log.LogLoader;
 import io.kestrel.replication.log.Membership;
 import io.kestrel.replication.log.Segment;
 import io.kestrel.replication.log.Slots;
+import io.kestrel.replication.log.Witness;
 import io.kestrel.replication.snapshot.Snapshot;
 import io.kestrel.replication.snapshot.SnapshotFile;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the data folder of a replica that is not running, and changes nothing. */
 public record StoppedFolder(Disk disk) {
@@ -23,6 +30,96 @@ public record StoppedFolder(Disk disk) {
     public record Members(long term, long index, List<Member> members) {
         public static final Comparator<Members> BY_AGE =
                 Comparator.comparingLong(Members::term).thenComparingLong(Members::index);
+    }
+
+    /** How far a folder can be trusted to have all that its replica ever acknowledged, as a start would find. */
+    public enum Standing {
+        LOST_DATA,
+        /** It shows no loss, but may be an old copy. */
+        UNPROVED,
+        KEPT_PROMISES
+    }
+
+    /**
+     * Where a replay has ended.
+     *
+     * @param runs see {@link #runs}
+     * @param timeMs the group's date at the last entry
+     * @param members the last that it names, or none
+     * @param damage what could not be read; empty if all could
+     */
+    public record Summary(
+            long runs,
+            long lastTerm,
+            long lastIndex,
+            long timeMs,
+            List<String> members,
+            Standing standing,
+            String damage) {
+        public static final Summary EMPTY = new Summary(0, 0, 0, 0, List.of(), Standing.LOST_DATA, "");
+    }
+
+    /** Takes a snapshot's image. */
+    public interface Images {
+        void restore(InputStream image) throws IOException;
+    }
+
+    /** Takes a log's commands. */
+    public interface Commands {
+        void apply(long index, long timeMs, DirectBuffer command);
+    }
+
+    /**
+     * Gives out the snapshot and then the whole log, committed or not. If the snapshot is damaged, the summary has no entry, and
+     * whatever {@code images} has read is worthless.
+     */
+    public Summary replay(ReplicaSettings settings, Scratchpad witness, Images images, Commands commands)
+            throws IOException {
+        Snapshot head;
+        try {
+            head = readSnapshot(images);
+        } catch (SnapshotFile.DamagedException e) {
+            return new Summary(runs(), 0, 0, 0, List.of(), Standing.LOST_DATA, String.valueOf(e.getMessage()));
+        }
+        LogLoader log = new LogLoader(disk, settings, head.index(), head.term());
+        var last = new Object() {
+            long term = head.term();
+            long index = head.index();
+            long timeMs = head.timeMs();
+            List<Member> members = head.members();
+        };
+        log.forEachAfter(head.index(), entry -> {
+            last.term = entry.term();
+            last.index = entry.index();
+            last.timeMs = entry.timeMs();
+            if (entry.type() == LogEntry.COMMAND) {
+                commands.apply(entry.index(), entry.timeMs(), entry.payload());
+            } else if (entry.type() == LogEntry.MEMBERS) {
+                last.members = Membership.Roll.CODEC.decode(entry.payload()).members();
+            }
+        });
+        return new Summary(
+                runs(),
+                last.term,
+                last.index,
+                last.timeMs,
+                last.members.stream().map(Member::name).toList(),
+                standing(head, log, new Witness(witness).read()),
+                log.damage);
+    }
+
+    /** The stamp of the member that wrote the folder, by its ballot or else its log. Empty if it has neither. */
+    public String owner() throws IOException {
+        String owner = Transplant.ownerOf(disk);
+        for (String name : owner.isEmpty() ? Slots.files(disk) : List.<String>of()) {
+            try (Disk.File file = disk.open(name)) {
+                Segment.Header header = Segment.HEADER.read(file, 0, Segment.HEADER_BYTES);
+                if (header != null) {
+                    return header.owner();
+                }
+            }
+        }
+        return owner;
     }
 
     /** A number that changes whenever the replica starts. */
@@ -47,6 +144,30 @@ public record StoppedFolder(Disk disk) {
             }
         }
         return named.stream().filter(roll -> !roll.members.isEmpty()).max(Members.BY_AGE);
+    }
+
+    private Snapshot readSnapshot(Images images) throws IOException {
+        Optional<Disk.File> snapshot = Transplant.openSnapshot(disk);
+        if (snapshot.isEmpty()) {
+            return Snapshot.NONE;
+        }
+        try (Disk.File file = snapshot.get()) {
+            SnapshotFile.Opened opened = SnapshotFile.open(file);
+            images.restore(opened.image());
+            return opened.head();
+        }
+    }
+
+    private Standing standing(Snapshot snapshot, LogLoader log, Witness.@Nullable Promise promise) throws IOException {
+        Ballot ballot = Ballot.read(disk);
+        if (ballot == null || !log.damage.isEmpty()) {
+            return Standing.LOST_DATA;
+        } else if (promise == null) {
+            return ballot.lostData() ? Standing.LOST_DATA : Standing.UNPROVED;
+        }
+        return StoreLoader.keeps(ballot, snapshot.index(), log::holds, promise)
+                ? Standing.KEPT_PROMISES
+                : Standing.LOST_DATA;
     }
 
     private static void addMembers(Disk.File segment, List<Members> named) throws IOException {

@@ -15,6 +15,7 @@ import io.kestrel.replication.log.Store;
 import io.kestrel.replication.log.Witness;
 import io.kestrel.replication.snapshot.Snapshot;
 import java.io.IOException;
+import java.util.function.BiPredicate;
 
 /** Opens a data folder, and decides whether the node can prove that it has forgotten nothing. */
 public final class StoreLoader {
@@ -55,7 +56,7 @@ public final class StoreLoader {
 
         Witness.Promise promise = witness.read();
         String loss = found == null ? "its data folder is empty or has no ballot" : loader.damage;
-        if (found != null && loss.isEmpty() && promise != null && !keeps(found, log, promise)) {
+        if (found != null && loss.isEmpty() && promise != null && !keeps(found, log.baseIndex(), log::has, promise)) {
             loss = "its disk is behind what it promised: term " + promise.term() + ", entry " + promise.lastIndex();
         }
         boolean admitted = promise != null && loss.isEmpty();
@@ -81,10 +82,10 @@ public final class StoreLoader {
         return new Store(platform, disk, witness, slots, log, ballot, admitted);
     }
 
-    private static boolean keeps(Ballot ballot, Log log, Witness.Promise promise) {
+    /** {@code has} says whether the log after {@code baseIndex} has an index with a term. */
+    static boolean keeps(Ballot ballot, long baseIndex, BiPredicate<Long, Long> has, Witness.Promise promise) {
         boolean sameVote = promise.vote() == 0 || promise.vote() == Witness.voteOf(ballot);
         boolean keepsBallot = ballot.term() > promise.term() || (ballot.term() == promise.term() && sameVote);
-        return keepsBallot
-                && (promise.lastIndex() <= log.baseIndex() || log.has(promise.lastIndex(), promise.lastTerm()));
+        return keepsBallot && (promise.lastIndex() <= baseIndex || has.test(promise.lastIndex(), promise.lastTerm()));
     }
 }

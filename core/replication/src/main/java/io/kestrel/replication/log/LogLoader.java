@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -132,7 +133,8 @@ public final class LogLoader {
         }
     }
 
-    private boolean holds(long index, long term) {
+    /** Whether an entry is in the segments, or is the one that they follow. */
+    public boolean holds(long index, long term) {
         for (int i = segments.size() - 1; i >= 0; i--) {
             Segment segment = segments.get(i);
             if (index == segment.prevIndex()) {
@@ -144,5 +146,14 @@ public final class LogLoader {
             }
         }
         return false;
+    }
+
+    /** Visits the entries after an index, for a reader that makes no {@link Log}. Each is valid until the next. */
+    public void forEachAfter(long index, Consumer<LogEntry> visitor) {
+        for (Segment segment : segments) {
+            for (long before = Math.max(index, segment.prevIndex()); before < segment.lastIndex(); before++) {
+                visitor.accept(entry.wrap(segment.bytes, segment.endOf(before)));
+            }
+        }
     }
 }

@@ -49,6 +49,10 @@ final class SegmentFiles {
     }
 
     List<Page> list() throws IOException {
+        return pagesIn(disk);
+    }
+
+    static List<Page> pagesIn(Disk disk) throws IOException {
         return disk.list().stream().map(Page::ofFile).filter(Objects::nonNull).toList();
     }
 
@@ -146,7 +150,7 @@ final class SegmentFiles {
 
     /** Gives nothing if the file is missing, unreadable, damaged or not what its name says. */
     void read(Page page, Consumer<Optional<Block>> done) {
-        reader.call(() -> read(page, ByteBuffer.allocate(page.bytes + MAX_HEADER_BYTES)), done);
+        reader.call(() -> read(disk, owner, page), done);
     }
 
     /** Tells {@code done} whether {@link #read} would give the page. */
@@ -156,12 +160,16 @@ final class SegmentFiles {
                     if (checked.capacity() < page.bytes + MAX_HEADER_BYTES) {
                         checked = ByteBuffer.allocate(page.bytes + 2 * MAX_HEADER_BYTES);
                     }
-                    return read(page, checked.clear()).isPresent();
+                    return read(disk, owner, page, checked.clear()).isPresent();
                 },
                 done);
     }
 
-    private Optional<Block> read(Page page, ByteBuffer into) throws IOException {
+    static Optional<Block> read(Disk disk, String owner, Page page) throws IOException {
+        return read(disk, owner, page, ByteBuffer.allocate(page.bytes + MAX_HEADER_BYTES));
+    }
+
+    private static Optional<Block> read(Disk disk, String owner, Page page, ByteBuffer into) throws IOException {
         try (Disk.File file = disk.open(page.file())) {
             return contentsOf(file, page, into)
                     .filter(found -> found.owner.equals(owner) && found.stream.equals(page.stream))

@@ -24,10 +24,10 @@ public final class CutoffPlanner {
     private static final String TRADES = Streams.trades(1);
 
     /**
-     * What has outlived the backup says of the streams. The ledgers alone prove nothing, as they may be old copies.
+     * What the groups' own logs prove of the streams. The bus and the ledgers prove nothing, as they may be behind.
      *
-     * @param lastIds where a stream ends, by its group if that was heard, or else by the bus. It lacks those of which neither can speak
-     * @param atRest whether every group was heard, and all had settled the same results
+     * @param lastIds where a stream ends. It lacks those whose group's end is not proved
+     * @param atRest whether every group's end is proved, and all had settled the same results
      */
     public record Ends(Map<String, Long> lastIds, boolean atRest) {}
 

@@ -7,14 +7,17 @@ import io.kestrel.operations.recovery.AskedNodes;
 import io.kestrel.operations.recovery.Backup;
 import io.kestrel.operations.recovery.BackupTaker;
 import io.kestrel.operations.recovery.BusRepair;
+import io.kestrel.operations.recovery.FolderReader;
 import io.kestrel.operations.recovery.GenerationRecord;
 import io.kestrel.operations.recovery.LedgerRestorer;
+import io.kestrel.operations.recovery.LostPlaces;
 import io.kestrel.operations.recovery.Plan;
 import io.kestrel.operations.recovery.Planner;
 import io.kestrel.operations.recovery.Restorer;
 import io.kestrel.operations.recovery.Survivor;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,13 @@ public final class RecoveryCommands {
                 names = "--without-standby",
                 description = "The standby site is lost too. Give up whatever only its ledger has.")
         boolean withoutStandby;
+
+        @Option(
+                names = "--lost",
+                paramLabel = "NODE",
+                split = ",",
+                description = "Replicas and ledgers whose data is gone for good. Give up whatever only they have.")
+        List<String> lost = List.of();
 
         abstract void recover(Cluster cluster) throws IOException;
 
@@ -114,6 +124,18 @@ public final class RecoveryCommands {
         private long leastGeneration;
 
         @Option(
+                names = "--write-evidence",
+                paramLabel = "FOLDER",
+                description = "For separate hosts: write what this machine's data folders show, and change nothing.")
+        private @Nullable Path evidenceOut;
+
+        @Option(
+                names = "--evidence",
+                paramLabel = "FOLDER",
+                description = "For separate hosts: where the other hosts' evidence has been gathered.")
+        private @Nullable Path evidenceIn;
+
+        @Option(
                 names = "--write-plan",
                 paramLabel = "FILE",
                 description = "For separate hosts: decide, and take a generation, but restore nothing.")
@@ -137,7 +159,12 @@ public final class RecoveryCommands {
                     || busLost
                     || leastGeneration != 0
                     || missingFolder != null
-                    || withoutStandby;
+                    || withoutStandby
+                    || evidenceIn != null
+                    || !lost.isEmpty();
+            if (evidenceOut != null && (chooses || recordOnly || planIn != null)) {
+                throw new IllegalArgumentException("--write-evidence takes only --from");
+            }
             if (recordOnly && (chooses || planIn != null)) {
                 throw new IllegalArgumentException("--record-only takes only --from");
             }
@@ -145,6 +172,11 @@ public final class RecoveryCommands {
                 throw new IllegalArgumentException("a plan has made every choice, so --plan takes only --from");
             }
             Backup backup = Backup.open(folder);
+            if (evidenceOut != null) {
+                new FolderReader(cluster, backup).writeEvidence(evidenceOut, System.out::println);
+                System.out.println("Next, copy the files in " + evidenceOut + " to the machine that writes the plan.");
+                return;
+            }
             if (recordOnly) {
                 new LedgerRestorer(cluster, backup, System.out::println).restoreAlone();
                 System.out.println("The stopped ledgers have the backup's record. Next, start them.");
@@ -182,9 +214,16 @@ public final class RecoveryCommands {
                     && cluster.localProcesses().size()
                             < cluster.config().nodes().size()) {
                 throw new IllegalArgumentException(
-                        "some nodes are on other hosts: run this once with --write-plan, and then on each host with --plan");
+                        "some nodes are on other hosts: run this on each with --write-evidence, then once with --evidence"
+                                + " and --write-plan, and then on each host with --plan");
             }
-            var choices = new Planner.Choices(acceptLoss, leastGeneration, missingFolder, !withoutStandby);
+            var choices = new Planner.Choices(
+                    acceptLoss,
+                    leastGeneration,
+                    missingFolder,
+                    !withoutStandby,
+                    evidenceIn,
+                    LostPlaces.named(lost, cluster.config()));
             new AskedNodes(cluster).awaitEarlierOnes();
             if (!busLost) {
                 new AskedNodes(cluster).letTheBusElect();
@@ -197,7 +236,7 @@ public final class RecoveryCommands {
             Plan plan = begun.isPresent()
                     ? begun.get()
                     : busLost ? planner.withoutTheBus(choices) : planner.withTheBus(choices);
-            if (startsNodes) {
+            if (planOut == null) {
                 planner.stopLedgers();
             }
             if (begun.isPresent() && missingFolder != null) {
@@ -242,7 +281,8 @@ public final class RecoveryCommands {
 
         @Override
         void recover(Cluster cluster) throws IOException {
-            Survivor survivor = new Survivor(cluster, name, !withoutStandby, System.out::println);
+            Survivor survivor = new Survivor(
+                    cluster, name, !withoutStandby, LostPlaces.named(lost, cluster.config()), System.out::println);
             if (!accepted) {
                 survivor.examine();
                 throw new IllegalArgumentException("nothing was changed; to go on, add --accept-data-loss");

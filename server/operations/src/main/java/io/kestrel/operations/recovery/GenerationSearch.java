@@ -105,10 +105,19 @@ final class GenerationSearch {
             return 0;
         }
         try (FileDisk disk = FileDisk.lock(node.dataDir())) {
-            Matcher stamp = Pattern.compile(Pattern.quote(cluster.config().id()) + "(?:, generation ([0-9]{1,3}))?$")
-                    .matcher(Transplant.ownerOf(disk));
-            return !stamp.find() ? 0 : stamp.group(1) == null ? 1 : Long.parseLong(stamp.group(1));
+            return ofStamp(cluster, Transplant.ownerOf(disk));
         }
+    }
+
+    static long ofStamp(Cluster cluster, String owner) {
+        Matcher stamp = Pattern.compile(Pattern.quote(cluster.config().id()) + "(?:, generation ([0-9]{1,3}))?$")
+                .matcher(owner);
+        return !stamp.find() ? 0 : stamp.group(1) == null ? 1 : Long.parseLong(stamp.group(1));
+    }
+
+    /** Folders on other hosts only rule numbers out, since their evidence may be from before a later restore. */
+    void onFolders(List<Evidence> folders) {
+        highest = folders.stream().mapToLong(Evidence::generation).reduce(highest, Math::max);
     }
 
     /** An ID that has been published, or that a stream has jumped to. */

@@ -1,13 +1,15 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Streams;
-import io.kestrel.stream.Positions;
+import io.kestrel.protocol.Trade;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All that a backup lacks, or may. It stays empty only if order management's own logs, the bus and every reader agree
@@ -36,7 +37,10 @@ final class Loss {
     /** By changes stream, the entries of its group's history that the bus or a ledger has shown. */
     private final Map<String, Set<LostChanges.Entry>> published = new HashMap<>();
 
-    private long closedMs;
+    /** By group, the last trade that a change which has been read comes after. */
+    private final Map<Integer, Long> datedTradeIds = new HashMap<>();
+
+    private long lastTimeMs;
 
     Loss(Cluster cluster, Backup backup, Remains remains, StandbyLedger standby) {
         this.standby = standby;
@@ -67,9 +71,9 @@ final class Loss {
         return List.copyOf(claims);
     }
 
-    /** The latest time through which any of them knows days to have been closed. */
-    long closedMs() {
-        return closedMs;
+    /** The latest date that any of them shows. */
+    long lastTimeMs() {
+        return lastTimeMs;
     }
 
     void add(String line) {
@@ -111,43 +115,101 @@ final class Loss {
         return tail;
     }
 
-    /** Names what an order-management group has done since the backup, and the bus does not show. */
-    void compare(String group, LastWord.@Nullable Heard now, Map<String, Position> tails) throws IOException {
-        if (now != null) {
-            revoked.addAll(now.revoked());
-            claims.addAll(now.claims());
-            closedMs = Math.max(closedMs, now.closedMs());
+    /**
+     * Names what the data folders show, and the bus does not. Call it after every stream has been compared.
+     *
+     * @param tails where the bus's streams end; empty if it is lost
+     */
+    void compare(Verdict verdict, Map<String, Position> tails) throws IOException {
+        revoked.addAll(verdict.bans().revoked());
+        claims.addAll(verdict.bans().claims());
+        lastTimeMs = Math.max(lastTimeMs, verdict.lastTimeMs());
+        for (String group : wiring.ofKind("oms")) {
+            compareOms(group, verdict, tails);
         }
-        String doubt = now == null ? "its data folders on this machine cannot elect a leader" : doubtAbout(group);
-        if (now == null || !doubt.isEmpty()) {
-            add(group + ": any orders, transfers and revocations since " + backup.time()
+        // What matching has kept to itself is no loss, but it may be all that is left of what traders saw.
+        for (String group : isNothing() ? List.<String>of() : wiring.ofKind("matching")) {
+            String results = Streams.results(Streams.source(group));
+            long settledId = wiring.ofKind("oms").stream()
+                    .mapToLong(oms -> verdict.receivedId(oms, results))
+                    .reduce(keptId(results, tails), Math::max);
+            addRange(results, settledId, verdict.writtenId(group, results), group + " has written and the bus lacks");
+        }
+    }
+
+    /** The backup or the bus has a stream through this ID. */
+    long keptId(String stream, Map<String, Position> tails) throws IOException {
+        return Math.max(
+                savedEnd(stream).id(),
+                tails.getOrDefault(stream, Position.START).id());
+    }
+
+    private void compareOms(String group, Verdict verdict, Map<String, Position> tails) throws IOException {
+        String doubt = doubtAbout(group).isEmpty() ? verdict.doubt(group) : doubtAbout(group);
+        if (!doubt.isEmpty()) {
+            add(group + ": any orders, trades, transfers and revocations since " + backup.time()
                     + " that are not named here. Nothing proves that there are none, because " + doubt);
-            addUnpublished(group, now == null ? List.of() : now.refusals().history());
-            return;
+            addTimeOfLastTrade(Streams.source(group), tails);
         }
-        lines.addAll(now.refusals().lines());
-        addUnpublished(group, now.refusals().history());
-        Positions then = backup.positionsOf(group);
+        List<Evidence> folders = verdict.of(group);
+        folders.stream()
+                .limit(1)
+                .forEach(latest -> lines.addAll(latest.answers().sinceBackup().lines()));
+        addUnpublished(
+                group,
+                folders.stream()
+                        .flatMap(folder -> folder.answers().sinceBackup().history().stream())
+                        .distinct()
+                        .toList());
         for (String stream : wiring.outputsOf(group)) {
-            Position own = now.positions().output(stream).last();
-            Position tail = tails.get(stream);
-            if (Streams.kind(stream).equals("orders")) {
-                compareEnds(stream, then.output(stream).last(), own, "are orders, cancels and amends");
-            } else if (tail != null) {
-                compareEnds(stream, tail, own, group + " could not publish");
+            boolean ofOrders = Streams.kind(stream).equals("orders");
+            if (!ofOrders && !Ledgers.isRecorded(stream)) {
+                continue;
+            }
+            long writtenId = verdict.writtenId(group, stream);
+            if (ofOrders) {
+                long takenId = verdict.receivedId("matching-" + Streams.destination(stream), stream);
+                addRange(stream, savedEnd(stream).id(), Math.max(writtenId, takenId), "are orders, cancels and amends");
+            } else if (tails.isEmpty()) {
+                addRange(
+                        stream,
+                        Math.max(savedEnd(stream).id(), remains.postedId(stream)),
+                        writtenId,
+                        group + " has written and no ledger has");
+            } else {
+                addRange(stream, keptId(stream, tails), writtenId, group + " could not publish");
+            }
+            Position known = ofOrders ? savedEnd(stream) : tails.get(stream);
+            Position own =
+                    doubt.isEmpty() ? folders.get(0).positions().output(stream).last() : null;
+            if (own != null && known != null && own.id() <= known.id() && !own.equals(known)) {
+                add(stream + ": whatever followed ID " + known.id() + ", which its sender's data folders do not reach");
             }
         }
         // An expiry needs no order, so nothing else may show it.
         for (String stream : wiring.inputsOf(group)) {
-            long settledId = now.positions().received(stream).id();
-            Position tail = tails.get(stream);
-            long knownId = tail == null
-                    ? settledId
-                    : Math.max(tail.id(), savedEnd(stream).id());
-            if (settledId > knownId && !Generations.isStart(settledId)) {
-                add(stream + ": " + Wiring.range(knownId, settledId) + ", which " + group
-                        + " has settled and the bus lacks");
+            if (Streams.kind(stream).equals("results")) {
+                addRange(
+                        stream,
+                        keptId(stream, tails),
+                        verdict.receivedId(group, stream),
+                        group + " has settled and the bus lacks");
             }
+        }
+    }
+
+    /** One that a change follows may have a false date, which an operator has corrected since. */
+    private void addTimeOfLastTrade(int group, Map<String, Position> tails) throws IOException {
+        String stream = Streams.trades(group);
+        long knownId = Math.max(keptId(stream, tails), remains.postedId(stream));
+        long lastId = Math.max(knownId, standby.lastId(stream));
+        if (lastId > Math.max(savedEnd(stream).id(), datedTradeIds.getOrDefault(group, 0L))) {
+            LaterMessages holder = lastId > knownId ? standby : remains;
+            holder.read(stream, lastId - 1, lastId, block -> {
+                Reader message = new Reader();
+                new Reader().wrap(block.messages()).nextMessage(message);
+                lastTimeMs = Math.max(lastTimeMs, new Trade().read(message).timeMs);
+            });
         }
     }
 
@@ -155,11 +217,10 @@ final class Loss {
         return backup.positionsOf(wiring.senderOf(stream)).output(stream).last();
     }
 
-    private void compareEnds(String stream, Position known, Position own, String which) {
-        if (own.id() > known.id()) {
-            add(stream + ": " + Wiring.range(known.id(), own.id()) + ", which " + which);
-        } else if (!own.equals(known)) {
-            add(stream + ": whatever followed ID " + known.id() + ", which its sender's data folders do not reach");
+    private void addRange(String stream, long afterId, long lastId, String which) {
+        if (lastId > afterId && !Generations.isStart(lastId)) {
+            long firstId = Math.max(afterId, Generations.start(Generations.of(lastId)));
+            add(stream + ": " + Wiring.range(firstId, lastId) + ", which " + which);
         }
     }
 
@@ -180,21 +241,32 @@ final class Loss {
         published.computeIfAbsent(stream, first -> new HashSet<>()).addAll(changes.entries());
         revoked.addAll(changes.revoked());
         claims.addAll(changes.claims());
-        closedMs = Math.max(closedMs, changes.closedMs());
+        lastTimeMs = Math.max(lastTimeMs, changes.lastTimeMs());
+        datedTradeIds.merge(Streams.source(stream), changes.afterTradeId(), Math::max);
     }
 
     /** Refusals are never published, and other entries were not while the bus was away. */
     private void addUnpublished(String group, List<OmsReply.AuditEntry> history) {
         Set<LostChanges.Entry> shown = published.getOrDefault(Streams.changes(Streams.source(group)), Set.of());
         for (boolean refused : new boolean[] {false, true}) {
-            history.stream()
-                    .filter(entry -> refused
-                            ? !entry.error().isEmpty()
-                            : entry.error().isEmpty()
-                                    && !shown.contains(new LostChanges.Entry(entry.number(), entry.timeMs())))
-                    .limit(LostChanges.MOST_NAMED)
-                    .forEach(entry -> add(group + ": entry " + entry.number() + (refused ? ", which was refused" : "")
-                            + LostChanges.describe(entry.timeMs(), entry.by().subject(), entry.action())));
+            long named = 0;
+            long unnamed = 0;
+            for (OmsReply.AuditEntry entry : history) {
+                if (entry.error().isEmpty() == refused
+                        || (!refused && shown.contains(new LostChanges.Entry(entry.number(), entry.timeMs())))) {
+                    continue;
+                }
+                if (named < LostChanges.MOST_NAMED || (!refused && LostChanges.isBan(entry.action()))) {
+                    named++;
+                    add(group + ": entry " + entry.number() + (refused ? ", which was refused" : "")
+                            + LostChanges.describe(entry.timeMs(), entry.by().subject(), entry.action()));
+                } else {
+                    unnamed++;
+                }
+            }
+            if (unnamed > 0) {
+                add(group + ": " + unnamed + (refused ? " more refusals" : " more changes that were not published"));
+            }
         }
     }
 

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
 /** What a range of a changes stream did, which a backup or a survivor lacks. */
@@ -26,7 +25,8 @@ final class LostChanges {
     private final Set<Identity> claims = new LinkedHashSet<>();
     private final Set<Entry> entries = new HashSet<>();
     private long unnamed;
-    private long closedMs;
+    private long lastTimeMs;
+    private long afterTradeId;
 
     LostChanges(LaterMessages remains, String stream, long afterId, long lastId) throws IOException {
         this.stream = stream;
@@ -61,23 +61,31 @@ final class LostChanges {
         return claims;
     }
 
-    /** The time of its last closing, or the earlier date that an operator has set since. Zero if it has none. */
-    long closedMs() {
-        return closedMs;
+    /** The time of its last change, which is no earlier than any closing that still holds. Zero if it has none. */
+    long lastTimeMs() {
+        return lastTimeMs;
+    }
+
+    /** The last trade before that change. */
+    long afterTradeId() {
+        return afterTradeId;
+    }
+
+    /** The list names these however long it is. */
+    static boolean isBan(String action) {
+        return action.startsWith("revoke") || BrokerClaim.keyIn(action).isPresent();
     }
 
     /** What has no number in the audit trail only restates what was there, so to lose it is to lose nothing. */
     private void add(long id, Change change) {
-        closedMs = change.isClosing() ? change.timeMs() : Math.min(closedMs, change.timeMs());
+        lastTimeMs = change.timeMs();
+        afterTradeId = change.afterTradeId();
         if (change.event() instanceof Change.Revoked revocation) {
             revoked.add(revocation.key());
         } else if (change.event() instanceof Change.Operated operated && change.number() != 0) {
             entries.add(new Entry(change.number(), change.timeMs()));
-            Optional<Identity> claim = BrokerClaim.keyIn(operated.action());
-            claim.ifPresent(claims::add);
-            if (lines.size() < MOST_NAMED
-                    || claim.isPresent()
-                    || operated.action().startsWith("revoke")) {
+            BrokerClaim.keyIn(operated.action()).ifPresent(claims::add);
+            if (lines.size() < MOST_NAMED || isBan(operated.action())) {
                 lines.add(stream + ": ID " + id + describe(change.timeMs(), operated.by(), operated.action()));
             } else {
                 unnamed++;

@@ -18,13 +18,15 @@ import java.util.List;
  * @param revoked keys that stay revoked, although the backup may not know it
  * @param timeMs when all that it rests on had been read
  * @param busTails where the bus's streams ended then
- * @param folders those of order management and matching on the machine that planned
+ * @param folders those of order management and matching that were read, on any host
  * @param claims broker keys whose accounts stay closed to trade keys, although the backup may not know it
  * @param readsStandby the ledgers get the lost rows that the standby site's has, so that both sites give the same statements
  * @param recordUnproved stored by 0.6.0, and unused
  * @param recordEnds likewise
  * @param cutoff which of the earlier trades and changes count; empty if nothing is lost
- * @param closedMs statements may have been given for the days before this, so the restored date starts no earlier
+ * @param closedMs the latest date that anything shows. Statements may have been given for the days before it, and shared accounts' IDs
+ *     of up to then carried out, so the restored date starts no earlier
+ * @param unreadLedgers those that were named lost, or had no database
  */
 public record Plan(
         String cluster,
@@ -41,15 +43,52 @@ public record Plan(
         @Since(6) boolean recordUnproved,
         @Since(6) List<RecordEnd> recordEnds,
         @Since(7) List<Cutoff.Range> cutoff,
-        @Since(7) long closedMs) {
-    /** A release that passed over the cutoff would restore its host differently. */
-    private static final int FORMAT = 2;
+        @Since(7) long closedMs,
+        @Since(8) List<String> unreadLedgers) {
+    /** An earlier release would not look at the folders and ledgers that the plan has not read. */
+    private static final int FORMAT = 3;
+
+    /** For a plan that reads no ledger. */
+    public Plan(
+            String cluster,
+            long backupTimeMs,
+            long generation,
+            boolean busLost,
+            List<Tail> tails,
+            List<Identity> revoked,
+            long timeMs,
+            List<Tail> busTails,
+            List<Folder> folders,
+            List<Identity> claims,
+            boolean readsStandby,
+            boolean recordUnproved,
+            List<RecordEnd> recordEnds,
+            List<Cutoff.Range> cutoff,
+            long closedMs) {
+        this(
+                cluster,
+                backupTimeMs,
+                generation,
+                busLost,
+                tails,
+                revoked,
+                timeMs,
+                busTails,
+                folders,
+                claims,
+                readsStandby,
+                recordUnproved,
+                recordEnds,
+                cutoff,
+                closedMs,
+                List.of());
+    }
 
     /** The last ID that the backup or a ledger has of a stream. */
     public record RecordEnd(String stream, long id) {}
 
     /** A node's data folder, with a number that changes whenever the node starts. */
-    public record Folder(String node, long runs) {}
+    public record Folder(String node, long runs, @Since(8) long generation) {}
 
     /** What a stream's next message follows. */
     public record Tail(String stream, Position position) {}
@@ -68,6 +107,10 @@ public record Plan(
     /** Only then do published IDs move to the generation's range. */
     public boolean losesData() {
         return tails.stream().allMatch(tail -> tail.position.id() == Generations.start(generation));
+    }
+
+    boolean hasRead(String node) {
+        return folders.stream().anyMatch(folder -> folder.node.equals(node));
     }
 
     /** The restored stream's next message follows this. */

@@ -18,23 +18,21 @@ import java.util.List;
 
 /**
  * Refuses a plan if the cluster has run since it was made, for then it neither names what is lost nor keeps what is revoked.
- * The bus shows that for any host, but not for orders that rest or changes that were never published. A plan vouches for those
- * only if it has read a majority of the group's folders, and each of them shows whether it has run since. Any other folder is
- * judged by this host's clock.
+ * The bus shows that for any host, but not for orders that rest or changes that were never published. So each folder that the plan has
+ * read shows whether it has run since. Any other folder is judged by this host's clock.
  */
 record PlanAge(Cluster cluster, Plan plan) {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-    /** This machine's folders that a restore to a generation has yet to replace. Their nodes must be stopped. */
-    static List<Plan.Folder> foldersBefore(Cluster cluster, long generation) throws IOException {
+    /** This machine's folders that the restore has yet to replace. Their nodes must be stopped. */
+    private List<Plan.Folder> oldFolders() throws IOException {
         List<Plan.Folder> folders = new ArrayList<>();
         for (NodeProcess process : cluster.localProcesses()) {
             NodeConfig node = process.node();
-            long stamped =
-                    node.isReplica() && !Planner.outlivesRestore(node) ? GenerationSearch.ofFolder(cluster, node) : 0;
-            if (stamped != 0 && stamped < generation) {
+            long stamped = FolderReader.reads(node) ? GenerationSearch.ofFolder(cluster, node) : 0;
+            if (stamped != 0 && stamped < plan.generation()) {
                 try (FileDisk disk = FileDisk.lock(node.dataDir())) {
-                    folders.add(new Plan.Folder(node.name(), new StoppedFolder(disk).runs()));
+                    folders.add(new Plan.Folder(node.name(), new StoppedFolder(disk).runs(), stamped));
                 }
             }
         }
@@ -42,8 +40,8 @@ record PlanAge(Cluster cluster, Plan plan) {
     }
 
     void requireCurrent() throws IOException {
-        for (Plan.Folder folder : foldersBefore(cluster, plan.generation())) {
-            if (plan.folders().stream().noneMatch(seen -> seen.node().equals(folder.node()))) {
+        for (Plan.Folder folder : oldFolders()) {
+            if (!plan.hasRead(folder.node())) {
                 requireUnwritten(cluster.config().node(folder.node()));
             } else if (!plan.folders().contains(folder)) {
                 throw stale(folder.node() + " has run");

@@ -47,9 +47,15 @@ public final class Planner {
      * @param generation one that is known to be above all that were used, or 0
      * @param missingFolder where to write, as CSV, what the backup lacks and the bus or a ledger has
      * @param readsStandby false if a standby site is lost too
+     * @param evidenceFolder where the evidence of other hosts' folders has been gathered
      */
     public record Choices(
-            boolean acceptLoss, long generation, @Nullable Path missingFolder, boolean readsStandby) {}
+            boolean acceptLoss,
+            long generation,
+            @Nullable Path missingFolder,
+            boolean readsStandby,
+            @Nullable Path evidenceFolder,
+            LostPlaces lost) {}
 
     private final Cluster cluster;
     private final Backup backup;
@@ -68,79 +74,93 @@ public final class Planner {
         requireStopped(node -> !outlivesRestore(node));
         requireBus();
         requireEveryStreamInTheFile();
-        GenerationSearch generations = new GenerationSearch(cluster, backup);
-        Map<String, LastWord.Heard> heard = hearLastWord(choices, false);
-        // The keeper has followed order management until now.
-        try (StandbyLedger standby = StandbyLedger.open(cluster, choices.readsStandby())) {
-            return withTheBus(choices, generations, heard, standby);
+        awaitLedgers(choices.lost());
+        return plan(choices, false);
+    }
+
+    /** Ledgers may run, since those on other hosts can be read in no other way. */
+    public Plan withoutTheBus(Choices choices) throws IOException {
+        requireStopped(node -> !node.group().equals(NodeConfig.LEDGER));
+        return plan(choices, true);
+    }
+
+    private Plan plan(Choices choices, boolean busLost) throws IOException {
+        try (Inventory inventory = new Inventory(cluster, backup, choices.evidenceFolder(), choices.lost())) {
+            inventory.askLedgers();
+            GenerationSearch generations = new GenerationSearch(cluster, backup);
+            new LastWord(cluster, busLost).publish();
+            inventory.readLocalFolders();
+            inventory.describeFlaws().forEach(report);
+            generations.onFolders(inventory.folders());
+            // The keeper has followed order management until now.
+            try (StandbyLedger standby = StandbyLedger.open(cluster, choices.readsStandby())) {
+                Plan plan = compare(choices, busLost, inventory, generations, standby);
+                inventory.askLedgers();
+                return plan;
+            }
         }
     }
 
-    private Plan withTheBus(
-            Choices choices, GenerationSearch generations, Map<String, LastWord.Heard> heard, StandbyLedger standby)
+    private Plan compare(
+            Choices choices, boolean busLost, Inventory inventory, GenerationSearch generations, StandbyLedger standby)
             throws IOException {
-        Remains remains = new Remains(cluster, false);
+        Remains remains = new Remains(cluster, busLost);
         Loss loss = new Loss(cluster, backup, remains, standby);
-        awaitLedgers(loss);
+        inventory.lostLedgers().forEach(ledger -> loss.add("whatever only " + ledger + " has posted, as it is lost"));
         Map<String, Position> tails = new TreeMap<>();
+        Map<String, Long> publishedIds = new TreeMap<>();
         List<Plan.Tail> busTails = new ArrayList<>();
         for (String stream : cluster.config().publishedStreams()) {
-            BusCall.Cursors bus = describe(stream);
-            long postedId = remains.awaitPosted(stream, bus.tail().id());
-            long lastId = Math.max(postedId, bus.tail().id());
-            tails.put(stream, loss.compare(stream, bus, postedId));
-            busTails.add(new Plan.Tail(stream, bus.tail()));
+            long lastId = inventory.postedId(stream);
+            if (busLost) {
+                loss.compareWithoutBus(stream, lastId);
+            } else {
+                BusCall.Cursors bus = describe(stream);
+                long postedId =
+                        Math.max(lastId, remains.awaitPosted(stream, bus.tail().id()));
+                lastId = Math.max(postedId, bus.tail().id());
+                tails.put(stream, loss.compare(stream, bus, postedId));
+                busTails.add(new Plan.Tail(stream, bus.tail()));
+                askFence(stream, generations);
+            }
+            publishedIds.put(stream, Math.max(lastId, loss.savedEnd(stream).id()));
             generations.onId(Math.max(lastId, standby.lastId(stream)));
-            askFence(stream, generations);
             saveMissing(remains, standby, stream, lastId, choices.missingFolder());
         }
-        for (String group : new Wiring(cluster.config()).ofKind("oms")) {
-            loss.compare(group, heard.get(group), tails);
-        }
+        Verdict verdict = inventory.verdict(publishedIds);
+        loss.compare(verdict, tails);
+        saveUnpublished(choices, inventory, verdict, loss, tails);
         Plan plan = decide(
                 choices,
                 generations,
                 loss,
-                false,
+                busLost,
                 tails,
                 busTails,
-                new RestoreCutoff(cluster, backup, standby, heard, tails));
-        if (plan.losesData()) {
+                inventory,
+                new RestoreCutoff(cluster, backup, standby, verdict));
+        if (plan.losesData() && !busLost) {
             saveUnconsumed(remains, Restorer.asideOf(cluster, plan).resolve("bus"));
         }
         return plan;
     }
 
-    public Plan withoutTheBus(Choices choices) throws IOException {
-        requireStopped(node -> true);
-        GenerationSearch generations = new GenerationSearch(cluster, backup);
-        Remains remains = new Remains(cluster, true);
-        Map<String, LastWord.Heard> heard = hearLastWord(choices, true);
-        try (StandbyLedger standby = StandbyLedger.open(cluster, choices.readsStandby())) {
-            Loss loss = new Loss(cluster, backup, remains, standby);
-            for (String stream : cluster.config().publishedStreams()) {
-                long postedId = remains.postedId(stream);
-                generations.onId(Math.max(postedId, standby.lastId(stream)));
-                loss.compareWithoutBus(stream, postedId);
-                saveMissing(remains, standby, stream, postedId, choices.missingFolder());
-            }
-            for (String group : new Wiring(cluster.config()).ofKind("oms")) {
-                loss.compare(group, heard.get(group), Map.of());
-            }
-            return decide(
-                    choices,
-                    generations,
-                    loss,
-                    true,
-                    Map.of(),
-                    List.of(),
-                    new RestoreCutoff(cluster, backup, standby, heard, Map.of()));
+    /** If the operator has asked for them, or is about to give them up. */
+    private void saveUnpublished(
+            Choices choices, Inventory inventory, Verdict verdict, Loss loss, Map<String, Position> tails)
+            throws IOException {
+        Path parent = choices.missingFolder();
+        if (loss.isNothing() || (parent == null && !choices.acceptLoss())) {
+            return;
         }
-    }
-
-    private Map<String, LastWord.Heard> hearLastWord(Choices choices, boolean busLost) throws IOException {
-        return new LastWord(cluster, backup, busLost)
-                .hear(new UnpublishedTrades(cluster, backup, busLost, choices, report));
+        var unpublished = new UnpublishedMessages(
+                inventory::readMessages,
+                parent != null ? parent.resolve(UnpublishedMessages.FOLDER) : UnpublishedMessages.besideFileOf(cluster),
+                report);
+        for (String stream : cluster.config().publishedStreams()) {
+            unpublished.save(
+                    stream, loss.keptId(stream, tails), verdict.of(new Wiring(cluster.config()).senderOf(stream)));
+        }
     }
 
     /**
@@ -241,6 +261,7 @@ public final class Planner {
             boolean busLost,
             Map<String, Position> tails,
             List<Plan.Tail> busTails,
+            Inventory inventory,
             RestoreCutoff cutoff)
             throws IOException {
         if (!loss.isNothing() && !choices.acceptLoss()) {
@@ -269,13 +290,18 @@ public final class Planner {
                 withUnfinished(Plan::revoked, loss.revoked()),
                 System.currentTimeMillis(),
                 busTails,
-                PlanAge.foldersBefore(cluster, generation),
+                inventory.folders().stream()
+                        .filter(folder -> folder.generation() > 0)
+                        .map(folder ->
+                                new Plan.Folder(folder.node(), folder.log().runs(), folder.generation()))
+                        .toList(),
                 withUnfinished(Plan::claims, loss.claims()),
                 choices.readsStandby() && !loss.isNothing(),
                 false,
                 List.of(),
                 loss.isNothing() ? List.of() : cutoff.decide(generation).ranges(),
-                unfinishedPlans().stream().mapToLong(Plan::closedMs).reduce(loss.closedMs(), Math::max));
+                unfinishedPlans().stream().mapToLong(Plan::closedMs).reduce(loss.lastTimeMs(), Math::max),
+                inventory.unreadLedgers());
     }
 
     /** The folders that told an unfinished restore of its keys can no longer be run. */
@@ -370,16 +396,15 @@ public final class Planner {
         return streams;
     }
 
-    /** A ledger may hold what a bus that has lost its tail does not. */
-    private void awaitLedgers(Loss loss) throws IOException {
+    /** One that has just been started gets time. The inventory names any that stays silent. */
+    private void awaitLedgers(LostPlaces lost) throws IOException {
         for (Member ledger : cluster.config().members(NodeConfig.LEDGER)) {
             Await.until(TIMEOUT, () -> {
                 NodeState node = cluster.status().node(ledger.name());
-                return node.isHealthy() || node.note().contains(Ledger.ASKING);
+                return node.isHealthy()
+                        || node.note().contains(Ledger.ASKING)
+                        || (node.pid() == 0 && lost.nodes().contains(ledger.name()));
             });
-            if (!cluster.status().node(ledger.name()).role().equals("serving")) {
-                loss.add("whatever " + ledger.name() + " has posted beyond the bus, as it does not answer");
-            }
         }
     }
 

@@ -10,19 +10,13 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Position;
-import io.kestrel.protocol.Streams;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Gives the {@link CutoffPlanner} what a restore has found. {@code busTails} is empty if the bus is lost. */
-record RestoreCutoff(
-        Cluster cluster,
-        Backup backup,
-        StandbyLedger standby,
-        Map<String, LastWord.Heard> heard,
-        Map<String, Position> busTails) {
+/** Gives the {@link CutoffPlanner} what a restore has found. */
+record RestoreCutoff(Cluster cluster, Backup backup, StandbyLedger standby, Verdict verdict) {
     Cutoff decide(long generation) throws IOException {
         if (Ledgers.all(cluster.config()).isEmpty()) {
             return decide(standby.rows(), generation);
@@ -42,28 +36,9 @@ record RestoreCutoff(
         Map<String, Long> lastIds = new HashMap<>();
         for (String stream : Ledgers.streams(cluster.config())) {
             saved.put(stream, backup.published(stream).last());
-            LastWord.Heard sender = heard.get(wiring.senderOf(stream));
-            Position end = sender == null
-                    ? busTails.get(stream)
-                    : sender.positions().output(stream).last();
-            if (end != null) {
-                lastIds.put(stream, end.id());
-            }
+            verdict.end(wiring.senderOf(stream)).ifPresent(end -> lastIds.put(stream, end.lastId(stream)));
         }
-        return CutoffPlanner.ofRestore(rows, saved, new CutoffPlanner.Ends(lastIds, isAtRest(wiring)), generation);
-    }
-
-    private boolean isAtRest(Wiring wiring) {
-        return heard.keySet().containsAll(wiring.ofKind("oms"))
-                && wiring.ofKind("matching").stream()
-                        .map(matching -> Streams.results(Streams.source(matching)))
-                        .allMatch(results -> heard.values().stream()
-                                        .map(group -> group.positions()
-                                                .received(results)
-                                                .id())
-                                        .distinct()
-                                        .count()
-                                == 1);
+        return CutoffPlanner.ofRestore(rows, saved, new CutoffPlanner.Ends(lastIds, verdict.isAtRest()), generation);
     }
 
     /** A restore needs no ledger. Rows that it cannot read do not count. */

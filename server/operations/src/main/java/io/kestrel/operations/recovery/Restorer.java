@@ -70,6 +70,9 @@ public final class Restorer {
         ledgers.requireUnspent(plan);
         ledgers.requireEveryGroupInTheFile();
         new PlanAge(old, plan).requireCurrent();
+        if (!isPromotion()) {
+            new UnreadPlaces(old, backup, plan, report).requireNothingNew();
+        }
         // The file comes first: from here on, no node on this machine starts on a folder of the old generation.
         generations.reserve(plan);
         ClusterConfig config = ClusterFile.read(old.file());

@@ -41,6 +41,7 @@ public final class Survivor {
     private final String group;
     private final Wiring wiring;
     private final boolean readsStandby;
+    private final LostPlaces lost;
     private final Consumer<String> report;
 
     /** What others hold, by the name to give in a message. */
@@ -58,11 +59,12 @@ public final class Survivor {
     private final Set<Identity> claims = new LinkedHashSet<>();
 
     public Survivor(Cluster cluster, String name, Consumer<String> report) {
-        this(cluster, name, true, report);
+        this(cluster, name, true, LostPlaces.NONE, report);
     }
 
     /** {@code readsStandby} is false if a standby site is lost too. */
-    public Survivor(Cluster cluster, String name, boolean readsStandby, Consumer<String> report) {
+    public Survivor(Cluster cluster, String name, boolean readsStandby, LostPlaces lost, Consumer<String> report) {
+        this.lost = lost;
         this.readsStandby = readsStandby;
         this.cluster = cluster;
         this.name = name;
@@ -125,7 +127,7 @@ public final class Survivor {
                     "Senders will refill the bus. If it is behind a trim point, or has lost consumers, run repair-bus.");
         } else {
             requireNoBetterMember(status, node.status(CALL));
-            Witnesses witnesses = new Witnesses(cluster, name, report);
+            Witnesses witnesses = new Witnesses(cluster, name, lost, report);
             others.putAll(witnesses.ask(status));
             Positions own = requireNothingMissing();
             if (Streams.kind(group).equals("oms")) {

@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Asks the other groups, Kafka and the ledgers what they hold, to compare a survivor with. Silence never counts as holding nothing. */
@@ -38,6 +37,7 @@ final class Witnesses {
     private final Cluster cluster;
     private final String name;
     private final String group;
+    private final LostPlaces lost;
     private final Consumer<String> report;
     private final Map<String, Positions> others = new TreeMap<>();
     private final List<KeyBans> bans = new ArrayList<>();
@@ -47,7 +47,8 @@ final class Witnesses {
         void ask(ClusterStatus status, String other) throws IOException;
     }
 
-    Witnesses(Cluster cluster, String survivor, Consumer<String> report) {
+    Witnesses(Cluster cluster, String survivor, LostPlaces lost, Consumer<String> report) {
+        this.lost = lost;
         this.cluster = cluster;
         this.name = survivor;
         this.group = cluster.config().node(survivor).group();
@@ -135,15 +136,20 @@ final class Witnesses {
                 }
             }
         } catch (KestrelException e) {
-            throw new KestrelException(e.getMessage() + "\n" + mustAnswer(ledger.name(), ledger.name()), e);
+            requireNamedLost(ledger.name(), Map.of(ledger.name(), String.valueOf(e.getMessage())));
+            return;
         }
         others.put(ledger.name(), new Positions(tails, List.of(), List.of(), 0));
     }
 
-    private String mustAnswer(String witness, String silent) {
-        return name + " must be compared with " + witness + ". Start " + silent
-                + ", on an empty folder where the disk is lost. Leave a node whose host is gone for good out of this command's"
-                + " copy of the cluster's file, in the same folder.";
+    private void requireNamedLost(String witness, Map<String, String> silent) {
+        String names = String.join(", ", silent.keySet());
+        lost.requireAmong(
+                silent,
+                name + " must be compared with " + witness + ". Start " + names
+                        + ", on an empty folder where the disk is lost.");
+        report.accept("CANNOT BE KNOWN: what was only on " + names
+                + ". Empty the folder of a lost node before it runs again.");
     }
 
     /** A member refuses to rehearse once it knows of a leader, which shows as one only when it has applied its log. */
@@ -188,27 +194,19 @@ final class Witnesses {
             throw new KestrelException(
                     "no member of " + other + " answers, and " + name + " must be compared with it; start one");
         }
-        requireEnoughLogs(other, status.group(other));
+        requireEveryLog(other, status.group(other));
         return answering;
     }
 
-    /** Each commit is in a majority of the logs, to which an empty replacement does not belong. */
-    private void requireEnoughLogs(String other, List<NodeState> members) {
-        String silent = members.stream()
+    /** A majority is not enough: an entry that only a silent member has can still be committed. */
+    private void requireEveryLog(String other, List<NodeState> members) {
+        Map<String, String> silent = new TreeMap<>();
+        members.stream()
                 .filter(member -> member.replica() == null)
-                .map(NodeState::name)
-                .collect(Collectors.joining(", "));
-        if (silent.isEmpty()) {
-            return;
+                .forEach(member -> silent.put(member.name(), "it does not answer, and " + other + " has no leader"));
+        if (!silent.isEmpty()) {
+            requireNamedLost(other, silent);
         }
-        long logs = members.stream()
-                .flatMap(member -> Stream.ofNullable(member.replica()))
-                .filter(member -> member.lastIndex() > 0)
-                .count();
-        if (2 * logs <= members.size()) {
-            throw new KestrelException(mustAnswer(other, silent));
-        }
-        report.accept("CANNOT BE KNOWN: whether " + other + " has more on " + silent + ", which did not answer.");
     }
 
     /** A publish key may have given its stream the name of one that never goes to the bus. */
