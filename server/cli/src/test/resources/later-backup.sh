@@ -27,8 +27,8 @@ kestrel down
 rm -r "$folder"/data/*
 if [[ $plan == unused ]]; then
     ip address del 10.9.0.2/32 dev lo
-    restore old --bus-lost --accept-data-loss --generation 2 --write-plan "$folder/unused"
-    restore new --bus-lost --accept-data-loss --generation 3 --write-plan "$folder/plan"
+    restore old --bus-lost --accept-data-loss --generation 2 --lost ledger-2 --write-plan "$folder/unused"
+    restore new --bus-lost --accept-data-loss --generation 3 --lost ledger-2 --write-plan "$folder/plan"
     restore new --plan "$folder/plan" 2>&1 || echo "restore exited with $?"
     exit 0
 fi
@@ -49,8 +49,8 @@ kestrel down
 rm -r "$folder/data/ledger-1"
 [[ $plan == kept ]] || rm "$folder/generations/2.plan"
 ip address del 10.9.0.2/32 dev lo
-restore new --bus-lost --accept-data-loss --generation 3 --write-plan "$folder/stale"
-restore new --bus-lost --accept-data-loss --generation 4 --write-plan "$folder/plan"
+restore new --bus-lost --accept-data-loss --generation 3 --lost ledger-2 --write-plan "$folder/stale"
+restore new --bus-lost --accept-data-loss --generation 4 --lost ledger-2 --write-plan "$folder/plan"
 restore new --plan "$folder/plan"
 ip address add 10.9.0.2/32 dev lo
 # Now both ledgers are on this host.

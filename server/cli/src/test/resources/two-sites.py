@@ -1,7 +1,4 @@
-"""two-sites.py SCENE FOLDER WITNESSES KESTREL...: run as root of a new network namespace, which becomes a switch.
-
-Each host of two sites is a namespace that has only its own folder. The operator does what the manual and the commands say.
-"""
+"""two-sites.py SCENE FOLDER WITNESSES KESTREL...: the operator of two sites does what the manual and the commands say. See hosts.py."""
 
 import contextlib
 import os
@@ -9,46 +6,13 @@ import pathlib
 import re
 import shutil
 import signal
-import subprocess
-import sys
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
-scene = sys.argv[1]
-folder, witnesses = map(pathlib.Path, sys.argv[2:4])
+from hosts import DESK, begin, data, each, folder, home, host_of, kestrel, nodes_at, repeat, run, said, scene
+
 PER_SITE = 3 if scene == "moves" else 1
 PRIMARY, WEST = range(1, PER_SITE + 1), range(PER_SITE + 1, 2 * PER_SITE + 1)
-DESK = 0
-holders: dict[int, subprocess.Popen[bytes]] = {}
-host_of: dict[str, int] = {}
-
-
-def home(host: int) -> pathlib.Path:
-    return folder / str(host)
-
-
-def inside(host: int) -> list[str]:
-    return ["nsenter", "--net", "--target", str(holders[host].pid)] if host != DESK else []
-
-
-def begin(host: int, words: str) -> subprocess.Popen[bytes]:
-    with (folder / f"said-{host}").open("w") as out:
-        return subprocess.Popen([*inside(host), *sys.argv[4:], *words.split(), "--config", home(host) / "cluster.toml"], stdout=out, stderr=out)
-
-
-def said(host: int) -> str:
-    return (folder / f"said-{host}").read_text()
-
-
-def kestrel(host: int, words: str, code: int = 0) -> str:
-    assert begin(host, words).wait() == code, f"{words} on host {host}: {said(host)}"
-    return said(host)
-
-
-def repeat(host: int, words: str, wanted: str = "") -> None:
-    end = time.monotonic() + 120
-    while begin(host, words).wait() or not re.search(wanted, said(host)):
-        assert time.monotonic() < end, f"{words} on host {host}: {said(host)}"
 
 
 def kill_when(host: int, words: str, step: Callable[[], bool]) -> None:
@@ -68,24 +32,11 @@ def awaited(host: int, words: str, advice: str) -> list[str]:
     return found[1].split(", ")
 
 
-def each(verb: str, nodes: Iterable[str]) -> None:
-    for node in nodes:
-        kestrel(host_of[node], f"{verb} {node}")
-
-
 def pid(node: str) -> int:
     with contextlib.suppress(OSError, IndexError):
         number = int((home(host_of[node]) / "run" / f"{node}.pid").read_text().split()[0])
         return number if str(folder) in pathlib.Path(f"/proc/{number}/cmdline").read_text() else 0
     return 0
-
-
-def data(node: str) -> pathlib.Path:
-    return home(host_of[node]) / "data" / node
-
-
-def nodes_at(site: range, prefix: str = "") -> list[str]:
-    return [node for node, host in host_of.items() if host in site and node.startswith(prefix) and not node.startswith("keeper")]
 
 
 def oms_on(host: int) -> str:
@@ -100,35 +51,6 @@ def copy_file(source: int) -> None:
 
 def file_has(host: int, text: str) -> bool:
     return text in (home(host) / "cluster.toml").read_text()
-
-
-def ip(host: int, *lines: str) -> None:
-    subprocess.run([*inside(host), "ip", "-batch", "-"], input="\n".join(lines), text=True, check=True)
-
-
-def install() -> None:
-    ip(DESK, "link set lo up", "link add switch type bridge", "addr add 10.9.0.100/24 dev switch", "link set switch up")
-    for host in *PRIMARY, *WEST:
-        holder = holders[host] = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        assert holder.stdout and holder.stdout.readline()
-        ip(DESK, f"link add h{host} type veth peer name eth0 netns {holder.pid}", f"link set h{host} master switch up")
-        ip(host, "link set lo up", f"addr add 10.9.0.{host}/24 dev eth0", "link set eth0 up")
-    first, second = (",".join(f"10.9.0.{host}" for host in site) for site in (PRIMARY, WEST))
-    kestrel(DESK, f"create --hosts {first} --replicas {PER_SITE} --port 7000 --gateways 1 --feeds 0 --instruments 4 --accounts 20")
-    kestrel(DESK, f"add-site west --hosts {second}")
-    file = home(DESK) / "cluster.toml"
-    # The hosts share one machine.
-    text = re.sub(r"election_timeout_ms = \d+", "election_timeout_ms = 1000", file.read_text())
-    file.write_text(re.sub(r'address = ".*"', lambda line: f'{line[0]}\nwitness_dir = "{witnesses}"', text))
-    host_of.update((node, int(host)) for node, host in re.findall(r'(?s)\nname = "(.*?)".*?address = "10.9.0.(\d+):', text))
-    for host in *PRIMARY, *WEST:
-        kestrel(DESK, f"bundle {' '.join(node for node in host_of if host_of[node] == host)} --to {home(host)}")
-    for host in PRIMARY:
-        kestrel(host, "format")
-    each("start", ["keeper-west"])
-    for host, starting in [(host, begin(host, "up")) for host in PRIMARY]:
-        assert starting.wait() == 0, said(host)
-    kestrel(DESK, "deposit --account 20 --asset 0 --amount 100 --id in")
 
 
 def trade() -> None:
@@ -225,9 +147,4 @@ def restore() -> None:
     print(kestrel(host, f"statement --account 20 --zone={12 - time.gmtime().tm_hour:+03}:00"), kestrel(host, "verify"))
 
 
-try:
-    install()
-    {"moves": moves, "restore": restore}[scene]()
-finally:
-    for number in set(host_of.values()):
-        begin(number, "down").wait()
+run({"moves": moves, "restore": restore}[scene], PRIMARY, WEST)

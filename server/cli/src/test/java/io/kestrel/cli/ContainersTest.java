@@ -71,6 +71,37 @@ class ContainersTest {
     }
 
     @Test
+    void threeHostsProveThatABackupLacksNothing() throws IOException {
+        inANamespace(
+                "python3",
+                "three-hosts.py lossless",
+                (printed, witnesses) -> assertThat(String.join("\n", printed))
+                        .containsSubsequence("the backup lacks nothing", "its entries add up"));
+    }
+
+    @Test
+    void aRestoreKeepsARevocationThatOnlyOtherHostsFoldersShow() throws IOException {
+        inANamespace(
+                "python3",
+                "three-hosts.py outage",
+                (printed, witnesses) -> assertThat(String.join("\n", printed))
+                        .containsSubsequence(
+                                "oms-1-b: its folder is on another host",
+                                "the plan was made without oms-1-",
+                                "revoke trade key 1",
+                                "this key is revoked"));
+    }
+
+    @Test
+    void aRestoreWithoutTheBusKeepsARevocationThatOnlyOtherHostsLedgersShow() throws IOException {
+        inANamespace(
+                "python3",
+                "three-hosts.py bus-lost",
+                (printed, witnesses) -> assertThat(String.join("\n", printed))
+                        .containsSubsequence("--lost ledger-2,ledger-3", "this key is revoked"));
+    }
+
+    @Test
     void aLaterBackupChangesNoDayWhileTheLedgerThatHasItIsOnAnotherHost() throws IOException {
         inANamespace(
                 "bash",

@@ -9,6 +9,7 @@ import io.kestrel.ledger.database.Backfill;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.Layout;
+import io.kestrel.operations.recovery.LostPlaces;
 import io.kestrel.operations.recovery.Survivor;
 import io.kestrel.platform.Link;
 import io.kestrel.platform.real.EventLoop;
@@ -58,7 +59,7 @@ class SurvivorTest {
 
     @Test
     void aLeaderThatIsElectedMeanwhile() {
-        start(1, "oms-1-a", "oms-1-b", "matching-1-a", "bus-1-a", "bus-1-b");
+        start(1, "oms-1-a", "oms-1-b", "oms-1-c", "matching-1-a", "bus-1-a", "bus-1-b", "bus-1-c");
         busElects = true;
 
         assertThatThrownBy(() -> examine("matching-1-a"))
@@ -70,16 +71,27 @@ class SurvivorTest {
         start(1, "oms-1-a", "matching-1-a", "bus-1-a", "bus-1-b");
         start(0, "matching-1-c");
 
-        assertThatThrownBy(() -> examine("oms-1-a")).hasMessageContaining("Start matching-1-b");
+        assertThatThrownBy(() -> examine("oms-1-a", "bus-1-c")).hasMessageContaining("Start matching-1-b");
 
         Files.writeString(cluster.file(), ClusterEdits.withoutNode(Files.readString(cluster.file()), "matching-1-b"));
-        examine("oms-1-a");
+        examine("oms-1-a", "bus-1-c");
         assertThat(said).anyMatch(line -> line.startsWith("CANNOT BE KNOWN") && line.contains("bus-1-c"));
+    }
+
+    /** An expiry that only it has can still be committed, after matching has given the ID to another result. */
+    @Test
+    void aMajorityDoesNotSpeakForASilentMemberUntilThatIsNamedLost() throws IOException {
+        start(1, "oms-1-a", "oms-1-b", "matching-1-a", "bus-1-a", "bus-1-b", "bus-1-c");
+
+        assertThatThrownBy(() -> examine("matching-1-a")).hasMessageContaining("--lost oms-1-c");
+        examine("matching-1-a", "oms-1-c");
+
+        assertThat(said).anyMatch(line -> line.startsWith("CANNOT BE KNOWN") && line.contains("oms-1-c"));
     }
 
     @Test
     void aStoppedLedger() throws SQLException {
-        start(1, "oms-1-a", "matching-1-a", "matching-1-b", "bus-1-a", "bus-1-b");
+        start(1, "oms-1-a", "matching-1-a", "matching-1-b", "matching-1-c", "bus-1-a", "bus-1-b", "bus-1-c");
         postThreeTrades();
 
         assertThatThrownBy(() -> examine("oms-1-a"))
@@ -88,7 +100,7 @@ class SurvivorTest {
 
     @Test
     void aLedgerWhoseDatabaseIsNotFoundMayHoldAnything() throws IOException {
-        start(1, "oms-1-a", "matching-1-a", "matching-1-b", "bus-1-a", "bus-1-b");
+        start(1, "oms-1-a", "matching-1-a", "matching-1-b", "matching-1-c", "bus-1-a", "bus-1-b", "bus-1-c");
         new Disks(local, local.dir()).erase("ledger-1");
 
         assertThatThrownBy(() -> examine("oms-1-a")).hasMessageContaining("Start ledger-1");
@@ -96,7 +108,7 @@ class SurvivorTest {
 
     @Test
     void tradesThatOnlyALedgerHasMayComeFromResultsThatMatchingLacks() throws SQLException {
-        start(1, "oms-1-a", "oms-1-b", "matching-1-a", "bus-1-a", "bus-1-b");
+        start(1, "oms-1-a", "oms-1-b", "oms-1-c", "matching-1-a", "bus-1-a", "bus-1-b", "bus-1-c");
         postThreeTrades();
 
         assertThatThrownBy(() -> examine("matching-1-a")).hasMessageContaining("ledger-2 has trades-1, IDs 1 to 3");
@@ -109,9 +121,9 @@ class SurvivorTest {
         }
     }
 
-    private void examine(String name) throws IOException {
+    private void examine(String name, String... lost) throws IOException {
         try (Cluster now = local.open()) {
-            new Survivor(now, name, said::add).examine();
+            new Survivor(now, name, true, LostPlaces.named(List.of(lost), now.config()), said::add).examine();
         }
     }
 

@@ -86,12 +86,12 @@ class UnpublishedResultsTest {
         }
     }
 
-    private static void fund(TestCluster local) {
+    static void fund(TestCluster local) {
         local.ok("deposit --account 1 --asset 0 --amount 1000 --id cash");
         local.ok("deposit --account 2 --asset 1 --amount 10 --id stock");
     }
 
-    private static void trade(TestCluster local) throws IOException {
+    static void trade(TestCluster local) throws IOException {
         try (Cluster cluster = local.open();
                 var buyer = new TestTrader(cluster, cluster.tradeKey(1));
                 var seller = new TestTrader(cluster, cluster.tradeKey(2))) {

@@ -1,0 +1,147 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.NodeClient;
+import io.kestrel.operations.Await;
+import io.kestrel.operations.Cluster;
+import io.kestrel.operations.recovery.Plan;
+import io.kestrel.protocol.Cutoff;
+import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.OmsChange;
+import io.kestrel.protocol.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restore goes by every folder that is left, and takes neither silence nor a copy for proof. {@link ContainersTest} has separate hosts. */
+class RestoreInventoryTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void oneFolderKeepsARevocationAndNamesTheTradesOfABusOutage() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 3 --feeds 0")) {
+            UnpublishedResultsTest.fund(local);
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            for (String bus : List.of("bus-1-a", "bus-1-b", "bus-1-c")) {
+                local.ok("stop " + bus);
+            }
+            UnpublishedResultsTest.trade(local);
+            local.ok("revoke trade 1 --serial 1");
+            // From here on every commit is on oms-1-a, and so are all before it.
+            local.ok("stop oms-1-b");
+            assertThat(Await.until(
+                            TestCluster.PATIENCE, () -> local.run(payout(1)).exit() == 0))
+                    .isTrue();
+            local.ok("down");
+            new Disks(local, dir).erase("oms-1-b");
+            new Disks(local, dir).erase("oms-1-c");
+
+            assertThat(String.join("\n", local.ok(restore() + " --accept-data-loss")))
+                    .contains("trades-1: IDs 1 to 1, which oms-1 could not publish", "revoke trade key 1");
+
+            assertThat(local.dir().resolve("unpublished/trades-1.csv"))
+                    .content()
+                    .contains("1-1-1");
+            assertThat(local.dir().resolve("unpublished/changes-1.csv"))
+                    .content()
+                    .contains("payout-1");
+            local.ok("up");
+            try (Cluster cluster = local.open()) {
+                assertThat(cluster.venue().groups().get(0).revocations()).hasSize(1);
+            }
+        }
+    }
+
+    @Test
+    void withoutOrderManagementMatchingNamesTheFillsAndTheBusProvesNoEnd() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            UnpublishedResultsTest.fund(local);
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok("verify");
+            local.ok("stop bus-1-a");
+            UnpublishedResultsTest.trade(local);
+            local.ok("down");
+            new Disks(local, dir).erase("oms-1-a");
+
+            assertThat(String.join("\n", local.ok(restore() + " --accept-data-loss")))
+                    .contains("results-1: IDs 1 to 1, which matching-1 has written and the bus lacks");
+
+            assertThat(local.dir().resolve("unpublished/results-1.csv"))
+                    .content()
+                    .contains("1-1-1");
+            assertThat(planOf(local).cutoff())
+                    .extracting(Cutoff.Range::kind)
+                    .containsOnly(Cutoff.Kind.UNKNOWN, Cutoff.Kind.UNDONE);
+        }
+    }
+
+    @Test
+    void aLongListHasEveryRevocationAndTheRestIsSavedAlsoFromBeforeASnapshot() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            local.ok("deposit --account 1 --asset 0 --amount 5000 --id cash");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok("stop bus-1-a");
+            try (Cluster cluster = local.open()) {
+                for (int number = 0; number < 1050; number++) {
+                    cluster.venue()
+                            .holderOf(1)
+                            .change(new OmsChange.Transfer(
+                                    "payout-" + number, List.of(new OmsChange.Movement(1, 0, -1))));
+                }
+                NodeClient oms = cluster.node("oms-1-a");
+                long index = oms.status(TestCluster.PATIENCE).appliedIndex();
+                oms.control(NodeMessage.TakeSnapshot::new, TestCluster.PATIENCE);
+                assertThat(Await.until(
+                                TestCluster.PATIENCE,
+                                () -> oms.status(TestCluster.PATIENCE).snapshotIndex() >= index))
+                        .isTrue();
+            }
+            local.ok("revoke trade 1 --serial 1");
+            local.ok("down");
+
+            Run refused = local.run(restore() + " --bus-lost --save-missing " + dir.resolve("missing"));
+
+            refused.failedWith(1, "revoke trade key 1");
+            assertThat(refused.err()).contains("oms-1: 50 more changes that were not published");
+            assertThat(Files.readAllLines(dir.resolve("missing/unpublished/changes-1.csv")))
+                    .anyMatch(row -> row.contains("payout-0"))
+                    .anyMatch(row -> row.contains("payout-1049"));
+        }
+    }
+
+    /** The floor of shared accounts' IDs follows that date. */
+    @Test
+    void theRestoredDateStartsAfterTheLastEntryThatAnyFolderShows() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            UnpublishedResultsTest.fund(local);
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            long orderedMs = System.currentTimeMillis();
+            try (Cluster cluster = local.open();
+                    var trader = new TestTrader(cluster, cluster.tradeKey(1))) {
+                assertThat(trader.buy(1, 77, 3)).isEqualTo(Outcome.ACCEPTED);
+            }
+            local.ok("down");
+
+            local.ok(restore() + " --accept-data-loss");
+
+            assertThat(planOf(local).closedMs()).isGreaterThanOrEqualTo(orderedMs);
+        }
+    }
+
+    private String restore() {
+        return "restore --from " + dir.resolve("backup");
+    }
+
+    private static String payout(int number) {
+        return "withdraw --account 1 --asset 0 --amount 1 --id payout-" + number;
+    }
+
+    private static Plan planOf(TestCluster local) throws IOException {
+        return Plan.read(local.dir().resolve("generations/2.plan"));
+    }
+}
