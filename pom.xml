@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.kestrel</groupId>
   <artifactId>kestrel-parent</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <description>A replicated order-matching cluster whose output survives leader crashes</description>
 

@@ -70,7 +70,7 @@ class OmsModelTest {
     }
 
     /** They replay old logs, and the second stay in force during an upgrade. */
-    @Property(tries = 60, seed = "1", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 90, seed = "1", shrinking = ShrinkingMode.OFF)
     void soDoTheEarlierRules(
             @ForAll @IntRange(min = 1, max = OmsMachine.RULES_VERSION - 1) int rules,
             @ForAll long seed,

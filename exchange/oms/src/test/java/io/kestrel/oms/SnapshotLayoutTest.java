@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
  * layouts must keep that order. A line of the stored lists may change only when a field is renamed or moved to another owner.
  */
 class SnapshotLayoutTest {
-    private static final int RELEASED_LAYOUT = 11;
+    private static final int RELEASED_LAYOUT = 12;
 
     @Test
     void orderManagementKeepsItsReleasedArraysInOrder() throws Exception {

@@ -16,7 +16,7 @@ class BenchTest {
 
     @Test
     void thePreviousReleaseIsLoadedKilledAndChecked() throws IOException {
-        PreviousRelease old = new PreviousRelease("0.6.0");
+        PreviousRelease old = new PreviousRelease("0.7.0");
         try (PortBlock ports = PortBlock.reserve()) {
             List<String> lines = bench("--nodes-by " + old.command() + " --port " + ports.first()
                             + " --rate 500 --warm-up 1 --seconds 4 --connections 20 --instruments 4 --gateways 1"

@@ -94,7 +94,7 @@ class KeeperDamageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.5.0", "0.6.0"})
+    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0"})
     void theCopyOfAnEarlierReleaseIsPromotedOnlyWhole(String release) throws IOException {
         PreviousRelease old = new PreviousRelease(release);
         try (TestCluster local = new TestCluster(dir)) {

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The generated codecs beside the handwritten ones in 0.4.0's own jar, and beside 0.6.0's. Fields that those lack stay zero. */
+/** The generated codecs beside the handwritten ones in 0.4.0's own jar, and beside 0.7.0's. Fields that those lack stay zero. */
 class PreviousBytesTest {
     private static final int TRIES = 50_000;
 
@@ -78,7 +78,7 @@ class PreviousBytesTest {
     @ParameterizedTest
     @ValueSource(strings = {"Request", "Result", "Report", "Trade", "BookChange"})
     void whatTheLastReleaseWroteHasTheSameFieldsAndIsWrittenAlike(String type) throws Exception {
-        try (URLClassLoader last = load("0.6.0")) {
+        try (URLClassLoader last = load("0.7.0")) {
             int sound = 0;
             for (int i = 0; i < TRIES / 10; i++) {
                 Object theirs = make(last, "protocol." + type);

@@ -26,7 +26,9 @@ final class PreviousRelease {
             "0.5.0",
             "db272a86eb801fbec0861de07f11ea54f5762262",
             "0.6.0",
-            "ed4e304c6e11bf1336ae7f57bd15566f5ece07be");
+            "ed4e304c6e11bf1336ae7f57bd15566f5ece07be",
+            "0.7.0",
+            "8bb4402988d0775d71bc587c9b8ab8fa7ae97356");
 
     private final String commit;
     private final Path home;

@@ -27,7 +27,7 @@ class PreviousReleaseOnKafkaTest {
     @Test
     void onKafkaEachReleaseFencesTheOtherAndReadsWhatItWrote(@TempDir Path dir, @TempDir Path brokers)
             throws IOException {
-        PreviousRelease old = new PreviousRelease("0.6.0");
+        PreviousRelease old = new PreviousRelease("0.7.0");
         try (LocalKafka kafka = LocalKafka.on(brokers, 3);
                 TestCluster local = new TestCluster(dir)) {
             kafka.startAll(false, "");

@@ -37,7 +37,7 @@ class PreviousReleaseTest {
 
     @Test
     void eachReleaseLeadsTheOtherAndInstallsItsSnapshotsAndThenTheNewRulesStart(@TempDir Path dir) throws IOException {
-        PreviousRelease old = new PreviousRelease("0.6.0");
+        PreviousRelease old = new PreviousRelease("0.7.0");
         try (TestCluster local = new TestCluster(dir)) {
             Upgrades.create(old, local, "");
             try (OpenEndedLoad load = new OpenEndedLoad(local, FIRST_REQUESTS)) {

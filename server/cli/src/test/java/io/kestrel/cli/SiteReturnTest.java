@@ -65,7 +65,7 @@ class SiteReturnTest {
 
     @Test
     void itYieldsToOneThatRunsThePreviousReleaseWhoseOwnNodesCanBeUpgraded() throws IOException {
-        PreviousRelease previous = new PreviousRelease("0.6.0");
+        PreviousRelease previous = new PreviousRelease("0.7.0");
         try (TestCluster old = new TestCluster(dir.resolve("old"));
                 TestCluster far = new TestCluster(dir.resolve("far"))) {
             Upgrades.create(previous, old, " --replicas 1");

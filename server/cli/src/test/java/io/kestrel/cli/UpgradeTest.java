@@ -98,6 +98,13 @@ class UpgradeTest {
         }
     }
 
+    @Nested
+    class From070 extends From {
+        From070() {
+            super(new Release("0.7.0", Set.of(), "9-2", "payout", true));
+        }
+    }
+
     @TempDir
     Path dir;
 

@@ -239,9 +239,9 @@ class VenueCommandsTest {
     @Test
     void rulesStartOnlyAtAVersionThatEveryMemberKnows() {
         for (String group : List.of("oms-1", "matching-1")) {
-            assertThat(local.ok("rules " + group)).contains("node,known,started", group + "-a,7,7");
-            local.ok("rules --start 7 " + group);
-            local.run("rules --start 8 " + group).failedWith(1, "knows the rules only up to version 7");
+            assertThat(local.ok("rules " + group)).contains("node,known,started", group + "-a,8,8");
+            local.ok("rules --start 8 " + group);
+            local.run("rules --start 9 " + group).failedWith(1, "knows the rules only up to version 8");
             local.run("rules --start 1 " + group).failedWith(2, "cannot go back");
         }
     }
