@@ -75,6 +75,13 @@ public sealed interface OmsCall {
     @Tag(230)
     record MarkDate(boolean guess) implements OmsCall {}
 
+    /** The leader answers with {@link OmsReply.Date}, and logs nothing. One of 0.7.0 would close the link. */
+    @Tag(231)
+    record GetDate() implements OmsCall {
+        /** The version of the rules from which every leader knows it. */
+        public static final int RULES = 8;
+    }
+
     /** From a follower of 0.6.0 that has seen the clocks come back. It is ignored, and never enters the log. */
     @Tag(62)
     record TellReturns(String member, long closingMs, List<Long> leftTimesMs, long returnedTimeMs) implements OmsCall {}

@@ -353,6 +353,14 @@ public sealed interface OmsReply {
     }
 
     /**
+     * The group's date, at some moment of the call.
+     *
+     * @param doubt why nothing that lasts may rest on it, or empty
+     */
+    @Tag(231)
+    record Date(long timeMs, String doubt) implements OmsReply {}
+
+    /**
      * The answers to the first so many requests, in their order. Any others have not been looked at.
      *
      * @param timeMs the venue's date

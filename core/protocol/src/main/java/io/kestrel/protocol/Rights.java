@@ -189,7 +189,9 @@ public final class Rights {
         if (call instanceof OmsCall.ReleaseRequests) {
             return NODES.and(LEDGER);
         }
-        if (call instanceof OmsCall.CloseDays || call instanceof OmsCall.GetRequestRecord) {
+        if (call instanceof OmsCall.CloseDays
+                || call instanceof OmsCall.GetDate
+                || call instanceof OmsCall.GetRequestRecord) {
             return RECORD;
         }
         if (call instanceof OmsCall.GetBust) {

@@ -182,6 +182,15 @@ public final class OmsClient {
         return call(new OmsCall.CloseDays(nowMs), OmsReply.DaysClosed.class);
     }
 
+    /** The date that the group gives its entries now. A read key is enough. */
+    public OmsReply.Date date() {
+        if (venue().rulesVersion() < OmsCall.GetDate.RULES) {
+            throw new Refused("asking for the venue's date needs version " + OmsCall.GetDate.RULES
+                    + " of the rules; finish the upgrade first");
+        }
+        return call(new OmsCall.GetDate(), OmsReply.Date.class);
+    }
+
     /** See {@link OmsCall.CopyClaim}. */
     public void copyClaim(Identity brokerKey) {
         call(new OmsCall.CopyClaim(brokerKey), OmsReply.Done.class);

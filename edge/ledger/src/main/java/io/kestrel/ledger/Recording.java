@@ -3,6 +3,7 @@ package io.kestrel.ledger;
 import io.kestrel.client.Connections;
 import io.kestrel.client.GroupClient;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.OmsClient;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.platform.MalformedException;
@@ -91,7 +92,8 @@ final class Recording {
         shelf = new Shelf(ledger.dataDir(), config.id(), omsGroup);
         recorder = new Recorder(shelf, config.tuning().streamBudgetBytes() / 32);
         followers = new Followers(connections, config.members("oms-" + omsGroup), omsGroup);
-        curator = new Curator(shelf, ledger.requestRetentionDays(), System::currentTimeMillis);
+        OmsClient oms = connections.oms(config.members("oms-" + omsGroup)).within(TIMEOUT);
+        curator = new Curator(shelf, ledger.requestRetentionDays(), System::currentTimeMillis, oms::date);
         leader = connections.group(config.members("oms-" + omsGroup));
         String stream = Streams.requests(omsGroup);
         keepRecording(platform.worker(stream));

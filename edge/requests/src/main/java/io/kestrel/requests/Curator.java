@@ -1,6 +1,7 @@
 package io.kestrel.requests;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Recorded.Point;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,18 +40,22 @@ public final class Curator {
     private final Shelf shelf;
     private final long retentionMs;
     private final LongSupplier clockMs;
+    private final Supplier<OmsReply.Date> groupsDate;
     private @Nullable Part checked;
     private long restNs;
     private int comparedJumps;
+    private boolean peerHasFailed;
     private volatile int mendedJumps;
 
     /** By a peer's place in the list: how far its parts have been compared. */
     private final Map<Integer, Point> compared = new HashMap<>();
 
-    public Curator(Shelf shelf, int retentionDays, LongSupplier clockMs) {
+    /** {@code groupsDate} asks the group's leader, and throws a {@link KestrelException} if it has no answer. */
+    public Curator(Shelf shelf, int retentionDays, LongSupplier clockMs, Supplier<OmsReply.Date> groupsDate) {
         this.shelf = shelf;
         retentionMs = retentionDays * DAY_MS;
         this.clockMs = clockMs;
+        this.groupsDate = groupsDate;
     }
 
     /** Only what the recorder has passed is copied, since that is writing the rest. */
@@ -63,7 +69,6 @@ public final class Curator {
         do {
             checkNext();
         } while (checked != null && System.nanoTime() - startNs < CHECK_NS);
-        // Neither this host's clock nor the group's can have anything deleted by itself.
         long newestMs = shelf.sealedParts().descendingSet().stream()
                 .filter(Part::isDated)
                 .mapToLong(Part::lastMs)
@@ -71,10 +76,8 @@ public final class Curator {
                 .orElse(0);
         long keptFromMs = Math.max(0, Math.min(clockMs.getAsLong(), newestMs) - retentionMs);
         Point kept = keptFrom(shelf.source(), shelf.sealedParts().stream(), keptFromMs);
-        for (Part old : shelf.sealedParts().stream()
-                .takeWhile(part -> !kept.isBefore(part.end()))
-                .toList()) {
-            shelf.delete(old);
+        if (!partsThrough(kept).isEmpty()) {
+            deleteOld(keptFromMs);
         }
         shelf.findReturned(kept);
         if (jumps != comparedJumps) {
@@ -83,15 +86,17 @@ public final class Curator {
             compared.clear();
         }
         boolean more = false;
+        peerHasFailed = false;
         for (int peer = 0; peer < peers.size(); peer++) {
             more |= copySome(peer, peers.get(peer), kept, durable, keptFromMs);
         }
-        mendedJumps = more || !compared.isEmpty() ? mendedJumps : jumps;
         var findings = new Findings(
                 gap(peers, keptFromMs),
                 shortage(Files.getFileStore(shelf.folder).getUsableSpace()));
+        boolean awaitsPeer = peerHasFailed && !findings.gap.isEmpty();
+        mendedJumps = more || awaitsPeer || !compared.isEmpty() ? mendedJumps : jumps;
         long tookNs = System.nanoTime() - startNs;
-        restNs = isBehind() || more
+        restNs = more || (isBehind() && !awaitsPeer)
                 ? 0
                 : Math.min(MOST_REST_NS, Math.max(LEAST_REST_NS, (findings.gap.isEmpty() ? REST_FACTOR : 1) * tookNs));
         return findings;
@@ -109,6 +114,28 @@ public final class Curator {
         }
         shelf.needsCare = false;
         restNs = LEAST_REST_NS;
+    }
+
+    /** This host's clock and the newest part can both be wrong for one cause, so the group must also vouch for its date. */
+    private void deleteOld(long keptFromMs) throws IOException {
+        OmsReply.Date date;
+        try {
+            date = groupsDate.get();
+        } catch (KestrelException silence) {
+            return;
+        }
+        if (date.doubt().isEmpty()) {
+            long sureMs = Math.min(keptFromMs, date.timeMs() - retentionMs);
+            for (Part old : partsThrough(keptFrom(shelf.source(), shelf.sealedParts().stream(), sureMs))) {
+                shelf.delete(old);
+            }
+        }
+    }
+
+    private List<Part> partsThrough(Point end) {
+        return shelf.sealedParts().stream()
+                .takeWhile(part -> !end.isBefore(part.end()))
+                .toList();
     }
 
     private void checkNext() throws IOException {
@@ -166,6 +193,7 @@ public final class Curator {
             }
         } catch (KestrelException ignored) {
             // What is still missing shows as a gap.
+            peerHasFailed = true;
         }
         return copied > 0;
     }

@@ -140,7 +140,7 @@ final class RecordPropertyTest {
     }
 
     private void curate(TestCopy ledger, RequestSource... peers) throws IOException {
-        var curator = new Curator(ledger.shelf, RETENTION_DAYS, () -> venue.timeMs);
+        var curator = new Curator(ledger.shelf, RETENTION_DAYS, () -> venue.timeMs, venue::date);
         do {
             curator.step(List.of(peers), ledger.recorder);
         } while (curator.isBehind());

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.KestrelException;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Recorded;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -273,6 +275,52 @@ final class RecorderTest {
     }
 
     @Test
+    void nothingGoesByADateThatTheGroupDoesNotVouchFor() throws IOException {
+        venue.trade(400);
+        venue.drain();
+        long trueMs = venue.timeMs;
+        for (int day = 0; day < 2; day++) {
+            venue.timeMs += 40 * DAY_MS;
+            venue.trade(400);
+            venue.drain();
+        }
+        TestCopy whole = copy("whole").catchUp();
+        TestCopy copy = copy("a").catchUp();
+
+        copy.curate(30, venue.timeMs, () -> new OmsReply.Date(venue.timeMs, "it is a guess"));
+        assertSame(copy, whole);
+        copy.curate(30, venue.timeMs, () -> {
+            throw new KestrelException("no leader answered");
+        });
+        assertSame(copy, whole);
+        // After set-time, on a host whose clock has not been mended.
+        copy.curate(30, venue.timeMs, () -> new OmsReply.Date(trueMs, ""));
+        assertSame(copy, whole);
+
+        copy.curate(30, venue.timeMs);
+        assertThat(copy.shelf.sealedParts()).noneMatch(part -> part.isDated() && part.lastMs() <= trueMs);
+    }
+
+    @Test
+    void aJumpIsNotMendedWhileAPeerThatMayHaveItsPartsFails() throws IOException {
+        venue.trade(600);
+        TestCopy whole = copy("whole").catchUp();
+        venue.trim(1);
+        venue.trade(300);
+        TestCopy emptied = copy("emptied").catchUp(whole.catchUp().shelf.source());
+        var curator = new Curator(emptied.shelf, 10, () -> venue.timeMs, venue::date);
+
+        assertThat(curator.step(List.of(TestCopy.AWAY), emptied.recorder).gap()).isNotEmpty();
+        assertThat(curator.isBehind()).isTrue();
+
+        for (int step = 0; step < 3; step++) {
+            curator.step(List.of(TestCopy.AWAY, whole.shelf.source()), emptied.recorder);
+        }
+        assertThat(curator.isBehind()).isFalse();
+        assertSame(emptied, whole);
+    }
+
+    @Test
     void aDiskIsShortOnceItLacksRoomForSevenDaysLikeTheLast() {
         venue.trade(600);
         TestCopy copy = copy("a").catchUp();
@@ -280,7 +328,7 @@ final class RecorderTest {
                 .flatMap(table -> copy.files(table).stream())
                 .mapToLong(file -> file.toFile().length())
                 .sum();
-        var curator = new Curator(copy.shelf, 10, () -> venue.timeMs);
+        var curator = new Curator(copy.shelf, 10, () -> venue.timeMs, venue::date);
         assertThat(curator.shortage(7 * bytes)).isEmpty();
         assertThat(curator.shortage(7 * bytes - 1)).contains("the last day's requests took");
         venue.timeMs += DAY_MS;

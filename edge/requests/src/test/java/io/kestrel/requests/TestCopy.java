@@ -3,12 +3,14 @@ package io.kestrel.requests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.protocol.OmsReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /** One ledger's copy of one group's record. */
 final class TestCopy {
@@ -46,7 +48,12 @@ final class TestCopy {
 
     /** Takes enough steps to look at every part. */
     Curator.Findings curate(int retentionDays, long clockMs, RequestSource... peers) throws IOException {
-        var curator = new Curator(shelf, retentionDays, () -> clockMs);
+        return curate(retentionDays, clockMs, venue::date, peers);
+    }
+
+    Curator.Findings curate(int retentionDays, long clockMs, Supplier<OmsReply.Date> date, RequestSource... peers)
+            throws IOException {
+        var curator = new Curator(shelf, retentionDays, () -> clockMs, date);
         for (int step = shelf.sealedParts().size(); step >= 0; step--) {
             curator.step(List.of(peers), recorder);
         }

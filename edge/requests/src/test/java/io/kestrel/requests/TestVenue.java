@@ -166,6 +166,10 @@ final class TestVenue {
         return account * 100;
     }
 
+    OmsReply.Date date() {
+        return new OmsReply.Date(timeMs, "");
+    }
+
     Kept stream(String name) {
         return streams.computeIfAbsent(name, unused -> new Kept());
     }

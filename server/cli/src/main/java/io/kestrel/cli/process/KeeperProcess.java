@@ -40,7 +40,7 @@ final class KeeperProcess {
                 Connections connections =
                         new Connections(start.key(), start.cluster().secrets().nodeTls(start.node()))) {
             RevokedKeys revoked = start.followRevocations();
-            Keeper keeper = loop.call(() -> new Keeper(loop, start.config(), disk, start.key(), connections::node));
+            Keeper keeper = loop.call(() -> new Keeper(loop, start.config(), disk, start.key(), connections));
             start.watch().onGrowth(loop, keeper::onGrowth);
             start.probes()
                     .add(

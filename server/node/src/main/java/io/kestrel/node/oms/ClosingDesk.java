@@ -30,14 +30,23 @@ final class ClosingDesk {
 
     void close(OmsMachine oms, OmsCall.CloseDays call, Consumer<DirectBuffer> reply) {
         // A follower of 0.6.0 asks by itself when it has seen the clocks come back.
-        Optional<String> objection = call.basis() == Change.Basis.RETURN
-                ? Optional.of("only a reader closes days")
-                : clock.dispute().or(() -> guess(oms));
+        Optional<String> objection =
+                call.basis() == Change.Basis.RETURN ? Optional.of("only a reader closes days") : doubt(oms);
         if (objection.isPresent()) {
             reply.accept(OmsReply.CODEC.encode(new OmsReply.Failed(objection.get())));
         } else {
             node.call(OmsCall.CODEC.encode(new OmsCall.CloseDays(call.readerTimeMs())), reply);
         }
+    }
+
+    /** A leader that has been deposed may have missed a {@code set-time}. */
+    void tellDate(OmsMachine oms, Consumer<DirectBuffer> reply) {
+        var date = new OmsReply.Date(clock.timeMs(), doubt(oms).orElse(""));
+        node.proposer().confirm(() -> reply.accept(OmsReply.CODEC.encode(date)));
+    }
+
+    private Optional<String> doubt(OmsMachine oms) {
+        return clock.dispute().or(() -> guess(oms));
     }
 
     /** On the leader: what an operator must see to, if the date is a guess. */

@@ -156,6 +156,8 @@ public final class OmsProgram implements Program {
             shared.onCommand(call, command, answer);
         } else if (Codec.isOfKind(command, OmsCall.TellReturns.class)) {
             replied.accept(Upkeep.NOTHING);
+        } else if (Codec.isOfKind(command, OmsCall.GetDate.class)) {
+            closings.tellDate(machine(), replied);
         } else if (Codec.isOfKind(command, OmsCall.CloseDays.class)) {
             closings.close(machine(), (OmsCall.CloseDays) OmsCall.CODEC.decode(command), replied);
         } else {

@@ -12,6 +12,7 @@ import io.kestrel.ledger.record.Copies;
 import io.kestrel.ledger.record.Gap;
 import io.kestrel.ledger.record.Piece;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.requests.Curator;
@@ -25,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * Fills the standby site's first ledger, which does not run, from a copy's own output. What came before that is read from the serving
@@ -45,7 +48,21 @@ final class FarRecord implements Closeable {
     private final Map<String, Stretches> sources = new HashMap<>();
     private long syncedNs = System.nanoTime();
 
-    FarRecord(Copy copy, NodeConfig ledger, Database database, String cluster, List<LedgerClient> ledgers) {
+    /** Without the serving site. */
+    FarRecord(Copy copy, NodeConfig ledger, Database database, String cluster) {
+        this(copy, ledger, database, cluster, List.of(), group -> () -> {
+            throw new KestrelException("the serving site is not asked");
+        });
+    }
+
+    /** {@code dates} gives, for a group's number, the means to ask its leader for the date. */
+    FarRecord(
+            Copy copy,
+            NodeConfig ledger,
+            Database database,
+            String cluster,
+            List<LedgerClient> ledgers,
+            IntFunction<Supplier<OmsReply.Date>> dates) {
         this.copy = copy;
         this.ledgers = ledgers;
         history = new Copies(ledgers);
@@ -61,7 +78,7 @@ final class FarRecord implements Closeable {
             recorders.put(Streams.requests(group), recorder);
             mender.addFiles(
                     Streams.requests(group),
-                    new Curator(shelf, ledger.requestRetentionDays(), System::currentTimeMillis),
+                    new Curator(shelf, ledger.requestRetentionDays(), System::currentTimeMillis, dates.apply(group)),
                     recorder);
         }
     }

@@ -15,7 +15,6 @@ import io.kestrel.platform.real.disk.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +63,7 @@ public final class FarRows implements RecordSource, AutoCloseable {
         try (FileDisk locked = FileDisk.lock(requireNonNull(folder.getParent()))) {
             Copy copy = replay(folder);
             if (copy != null) {
-                try (FarRecord record = new FarRecord(copy, ledger, database, cluster, List.of())) {
+                try (FarRecord record = new FarRecord(copy, ledger, database, cluster)) {
                     if (!record.mayHaveAnotherHistory()) {
                         record.finish();
                     }

@@ -186,7 +186,7 @@ public final class FinalCut implements AutoCloseable {
 
     /** Gives the site's stopped ledger the rest of the record, and has its trades and changes go on after {@code next}. */
     public void record(NodeConfig ledger, String cluster, Position next, Consumer<String> report) throws IOException {
-        try (FarRecord record = new FarRecord(copy, ledger, Database.of(ledger), cluster, List.of())) {
+        try (FarRecord record = new FarRecord(copy, ledger, Database.of(ledger), cluster)) {
             record.finish();
             for (Copy.Part oms : copy.ofKind("oms")) {
                 for (Positions.Output output : oms.state.positions().outputs()) {

@@ -1,7 +1,7 @@
 package io.kestrel.operations.standby;
 
+import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.NodeClient;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.LedgerClient;
@@ -12,7 +12,6 @@ import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Worker;
 import io.kestrel.protocol.Epoch;
-import io.kestrel.protocol.Member;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
@@ -27,7 +26,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +41,13 @@ public final class Keeper {
     /** Less than a reader waits, so that it learns the cause. */
     private static final Duration POSTING = Duration.ofSeconds(3);
 
+    private static final Duration ASKING = Duration.ofSeconds(2);
+
     private final Platform platform;
     private final KeeperFolder folder;
     private final Disk disk;
     private final Key key;
-    private final Function<Member, NodeClient> nodes;
+    private final Connections connections;
     private final Worker writer;
     private final Worker applier;
     private final Worker recorder;
@@ -66,13 +66,13 @@ public final class Keeper {
     private volatile long postedAsOfNs = System.nanoTime();
 
     /** Call it on the loop. {@code disk} is the keeper's data folder. */
-    public Keeper(Platform platform, ClusterConfig config, Disk disk, Key key, Function<Member, NodeClient> nodes) {
+    public Keeper(Platform platform, ClusterConfig config, Disk disk, Key key, Connections connections) {
         this.platform = platform;
         this.config = config;
         this.folder = new KeeperFolder(config.sites().keeperAt(config.sites().standby()));
         this.disk = disk;
         this.key = key;
-        this.nodes = nodes;
+        this.connections = connections;
         ledger = ledgerAmong(config.sites().waiting());
         database = Database.of(ledger);
         rows = new FarRows(database, config.id());
@@ -276,10 +276,16 @@ public final class Keeper {
             boolean records = loaded;
             if (records && !recording) {
                 List<LedgerClient> ledgers = config.members(NodeConfig.LEDGER).stream()
-                        .map(nodes)
+                        .map(connections::node)
                         .map(LedgerClient::new)
                         .toList();
-                var record = new FarRecord(copy, ledger, database, config.id(), ledgers);
+                var record = new FarRecord(
+                        copy,
+                        ledger,
+                        database,
+                        config.id(),
+                        ledgers,
+                        group -> connections.oms(config.members("oms-" + group)).within(ASKING)::date);
                 keepRecording(record);
                 keepMending(record.mender);
             }
