@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -59,10 +60,23 @@ public record AccountHistory(
 
     /**
      * Where a page starts: at the first entry from a time on, or after the named one, which is looked for from there. Minutes are cut
-     * as days are, so they never fall.
+     * as days are, so they never fall. The time rests on no date that a closing can still overrule; only the hint does.
      */
-    public record Cursor(long timeMs, String afterName) {
-        private static final Pattern TEXT = Pattern.compile("([0-9]{1,15})_([0-9bs.-]{0,80})");
+    public record Cursor(long timeMs, String afterName, Optional<Hint> hint) {
+        private static final Pattern TEXT =
+                Pattern.compile("([0-9]{1,15})_([0-9bs.-]{0,80})(?:_([0-9]{1,15})_([0-9]{1,15})_([0-9]{1,15}))?");
+
+        /**
+         * A later time to look from, which holds unless one entry's date is overruled.
+         *
+         * @param datedMs that date. If it is in a later minute, the named entry is before the time
+         * @param closedMs the time of the last closing before that entry, or zero
+         */
+        public record Hint(long timeMs, long datedMs, long closedMs) {}
+
+        public Cursor(long timeMs, String afterName) {
+            this(timeMs, afterName, Optional.empty());
+        }
 
         public static Cursor from(long timeMs) {
             return new Cursor(timeMs, "");
@@ -73,12 +87,38 @@ public record AccountHistory(
             if (!parts.matches()) {
                 throw new IllegalArgumentException("that is not the 'next' of an earlier page");
             }
-            return new Cursor(Long.parseLong(parts.group(1)), parts.group(2));
+            IntToLongFunction number = group -> Long.parseLong(parts.group(group));
+            return new Cursor(
+                    number.applyAsLong(1),
+                    parts.group(2),
+                    parts.group(3) == null
+                            ? Optional.empty()
+                            : Optional.of(
+                                    new Hint(number.applyAsLong(3), number.applyAsLong(4), number.applyAsLong(5))));
         }
 
         @Override
         public String toString() {
-            return timeMs + "_" + afterName;
+            return timeMs + "_" + afterName
+                    + hint.map(it -> "_" + it.timeMs + "_" + it.datedMs + "_" + it.closedMs)
+                            .orElse("");
+        }
+
+        /** The same place without a hint, as the record now stands. */
+        private Cursor resolvedIn(Outline outline) {
+            return hint.filter(it -> it.datedMs <= outline.latestRightMs(outline.closingsThrough(it.closedMs)))
+                    .map(it -> new Cursor(it.timeMs, it.datedMs - it.timeMs < Draft.MINUTE_MS ? afterName : ""))
+                    .orElse(new Cursor(timeMs, afterName));
+        }
+
+        /** The same place, without the hint if a closing has confirmed that. */
+        private Cursor confirmedIn(Outline outline) {
+            return hint.filter(it -> {
+                        int closings = outline.closingsThrough(it.closedMs);
+                        return outline.isFinalAfter(closings) && it.datedMs <= outline.latestRightMs(closings);
+                    })
+                    .map(it -> resolvedIn(outline))
+                    .orElse(this);
         }
     }
 
@@ -109,15 +149,27 @@ public record AccountHistory(
 
         private final int account;
         private final Class<T> kind;
-        private final Cursor from;
         private final int limit;
-        private final long firstMinute;
-        private final long endMinute;
+
+        /** The named entry was not after this minute when it was given. */
+        private final long namedMinute;
+
+        private Cursor from;
+        private long firstMinute;
+        private long endMinute;
+        private @Nullable RecordView reading;
         private @Nullable Outline outline;
         private @Nullable Replay replay;
         private List<Replay> takers = List.of();
         private Cursor next;
+        private long nextMinute;
         private long minute = -1;
+
+        // The entry that has set the minute: its date, and how many closings came before it.
+        private long datedMs;
+        private int datedClosings;
+
+        private boolean hasSkipped;
         private boolean found;
         private boolean stopped;
         private boolean full;
@@ -130,21 +182,29 @@ public record AccountHistory(
         Pager(int account, Class<T> kind, Cursor from, int limit) {
             this.account = account;
             this.kind = kind;
-            this.from = from;
             this.limit = limit;
+            namedMinute = from.hint.map(Cursor.Hint::timeMs).orElse(from.timeMs) / Draft.MINUTE_MS;
             next = from;
-            firstMinute = from.timeMs / Draft.MINUTE_MS;
+            startAt(from);
+        }
+
+        private void startAt(Cursor start) {
+            from = start;
+            firstMinute = start.timeMs / Draft.MINUTE_MS;
+            nextMinute = firstMinute;
             endMinute = firstMinute + MOST_MINUTES < settledMinute() ? firstMinute + MOST_MINUTES : Long.MAX_VALUE;
         }
 
         void read(Supplier<RecordView> readings) {
-            RecordView reading = readings.get();
+            reading = readings.get();
             // After a restore an account can be in another group.
             Optional<Outline> holder = reading.outlines.stream()
                     .filter(group -> group.knows(account))
                     .max(Comparator.comparingInt(this::lastGenerationIn));
             if (holder.isPresent()) {
                 outline = holder.get();
+                next = from.confirmedIn(outline);
+                startAt(from.resolvedIn(outline));
                 takers = omsGroups == 1
                         ? List.of()
                         : reading.ends().stream()
@@ -167,9 +227,24 @@ public record AccountHistory(
             }
             // Otherwise whoever waits for a quiet account's next entry would have ever more to go through.
             long doneMinute = Math.min(Math.min(minute - 1, endMinute), settledMinute());
-            boolean skips = !full && !leftOut && !minutesMayRise && doneMinute > next.timeMs / Draft.MINUTE_MS + 1;
-            return new Page<>(
-                    items, skips ? new Cursor(doneMinute * Draft.MINUTE_MS, "") : next, hasEnough() || leftOut);
+            boolean skips = !full && !leftOut && !minutesMayRise && doneMinute > nextMinute + 1;
+            return new Page<>(items, skips ? cursorAt(doneMinute, "", next) : next, hasEnough() || leftOut);
+        }
+
+        /** Until a closing has judged the date that set the current minute, the place is only a hint, on a cursor that needs no such date. */
+        private Cursor cursorAt(long atMinute, String afterName, Cursor sure) {
+            long timeMs = atMinute * Draft.MINUTE_MS;
+            return requireNonNull(outline).isFinalAfter(datedClosings)
+                    ? new Cursor(timeMs, afterName)
+                    : new Cursor(
+                            sure.timeMs,
+                            sure.afterName,
+                            Optional.of(new Cursor.Hint(timeMs, datedMs, outline.closedMs(datedClosings))));
+        }
+
+        @Override
+        public void onSkip(PeriodAccounts accounts) {
+            hasSkipped = true;
         }
 
         @Override
@@ -178,8 +253,11 @@ public record AccountHistory(
         }
 
         @Override
-        public void onTime(long timeMs) {
+        public void onTime(long publishedMs) {
             int closings = requireNonNull(replay).closings();
+            long timeMs = hasSkipped || minute >= 0
+                    ? publishedMs
+                    : requireNonNull(reading).firstTimeMs(requireNonNull(outline), publishedMs, closings);
             boolean overruled = timeMs > requireNonNull(outline).latestRightMs(closings);
             if (stopped || (overruled && outline.isFinalAfter(closings))) {
                 return;
@@ -193,7 +271,11 @@ public record AccountHistory(
             inFuture = overruled || timeMs > nowMs + Outline.SKEW_MS;
             minutesMayRise |= inFuture;
             passedOverLatest &= inFuture;
-            minute = inFuture ? minute : Math.max(minute, timeMs / Draft.MINUTE_MS);
+            if (!inFuture && timeMs / Draft.MINUTE_MS > minute) {
+                minute = timeMs / Draft.MINUTE_MS;
+                datedMs = timeMs;
+                datedClosings = closings;
+            }
         }
 
         @Override
@@ -214,7 +296,7 @@ public record AccountHistory(
         public void beforeOpening(Period period) {
             long openingMinute = period.start.timeMs() / Draft.MINUTE_MS;
             if (requireNonNull(replay).hasMetUnproved() && !from.afterName.isEmpty() && openingMinute >= firstMinute) {
-                found |= openingMinute > firstMinute
+                found |= openingMinute > namedMinute
                         || IntStream.rangeClosed(1, replay.periodsBegun())
                                 .anyMatch(earlier -> from.afterName.startsWith(earlier + "."));
             }
@@ -289,7 +371,9 @@ public record AccountHistory(
                 items.add(kind.cast(item));
             }
             if (found && !full) {
-                next = new Cursor(minute * Draft.MINUTE_MS, name);
+                long sureMinute = Math.min(minute, requireNonNull(outline).closedMs(datedClosings) / Draft.MINUTE_MS);
+                next = cursorAt(minute, name, new Cursor(sureMinute * Draft.MINUTE_MS, name));
+                nextMinute = minute;
             }
         }
 

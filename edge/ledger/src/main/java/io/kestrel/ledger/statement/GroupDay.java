@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A midnight falls before the first change or trade that is dated at or after it, so nothing that comes later can move
  * it. Only a date that is well beyond the next {@link Change.Closed} does not count: two clocks agreed on that one.
+ * So a midnight is final only once such a closing follows it.
  *
  * <p>A day that is not over stops where the record no longer proves that nothing is missing before an entry.
  */
@@ -40,12 +41,13 @@ final class GroupDay implements Replay.Visitor {
     /** The first time in the reader's future that would have ended the day, and that no closing has overruled. */
     private long futureMs;
 
-    private boolean futureIsClosed;
+    /** A reader's closing follows the entry that has ended the day, so that entry's date can no longer be overruled. */
+    private boolean endIsClosed;
 
     /** A date that would move a midnight has been overruled only by the clocks' return. */
     private boolean undecided;
 
-    /** The day's end rests on a date that may yet be overruled. */
+    /** The day's end rests on a guess. */
     private boolean guessed;
 
     /** By matching group, a result beyond which the day has no fill. Null until a change has followed the day. */
@@ -98,7 +100,7 @@ final class GroupDay implements Replay.Visitor {
 
     /** Why a later reading might give another day, or empty. */
     String doubt() {
-        if (futureMs != 0 && (day.isFinished() || futureIsClosed || !opened)) {
+        if (futureMs != 0 && (day.isFinished() || endIsClosed || !opened)) {
             return "oms-" + outline.group + " has an entry dated " + Instant.ofEpochMilli(futureMs)
                     + ", which is after this machine's time";
         }
@@ -114,6 +116,9 @@ final class GroupDay implements Replay.Visitor {
         }
         if (guessed) {
             return "the date of oms-" + outline.group + " is a guess, until kestrel set-time confirms it";
+        }
+        if (!endIsClosed && !reading.endsAtRestore) {
+            return "no ledger that could be read has a closing of oms-" + outline.group + " after the day's end";
         }
         for (Replay other : takers) {
             for (var last : lastResults.entrySet()) {
@@ -133,11 +138,12 @@ final class GroupDay implements Replay.Visitor {
     }
 
     @Override
-    public void onTime(long timeMs) {
+    public void onTime(long publishedMs) {
         boolean closed = outline.isFinalAfter(replay.closings());
         if (ended) {
             return;
         }
+        long timeMs = dated ? publishedMs : reading.firstTimeMs(outline, publishedMs, replay.closings());
         if (timeMs > outline.latestRightMs(replay.closings())) {
             boolean mayBeRight = !closed && (day.isFinished() || timeMs <= day.nowMs + Outline.SKEW_MS);
             undecided |= mayBeRight && timeMs >= (started ? day.endMs : day.startMs);
@@ -152,7 +158,7 @@ final class GroupDay implements Replay.Visitor {
         dated |= !ended;
         if (ended) {
             futureMs = timeMs > day.nowMs + (closed ? Outline.SKEW_MS : 0) ? timeMs : 0;
-            futureIsClosed = closed;
+            endIsClosed = closed;
             takeStock();
         }
     }

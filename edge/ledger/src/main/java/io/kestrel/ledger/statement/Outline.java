@@ -190,6 +190,30 @@ final class Outline {
         return closings < finalClosings;
     }
 
+    /** The time of the last reader's closing among the first so many, or zero. No later entry is on an earlier day. */
+    long closedMs(int closings) {
+        for (int at = closings - 1; at >= 0; at--) {
+            if (bases.get(at) != Change.Basis.RETURN) {
+                return closingsMs.get(at);
+            }
+        }
+        return 0;
+    }
+
+    /** How many closings there are through the one of this time, or through the last earlier one if a restore has lost that. */
+    int closingsThrough(long closedMs) {
+        int count = closingsMs.indexOf(closedMs) + 1;
+        for (int at = closingsMs.size(); count == 0 && at > 0; at--) {
+            count = closingsMs.get(at - 1) < closedMs ? at : 0;
+        }
+        return count;
+    }
+
+    /** Whether a time that follows so many closings is overruled for good. */
+    boolean overrules(long timeMs, int closings) {
+        return isFinalAfter(closings) && timeMs > latestRightMs(closings);
+    }
+
     /** The latest time that counts as right after so many closings. */
     long latestRightMs(int closings) {
         long latestMs = Long.MAX_VALUE;

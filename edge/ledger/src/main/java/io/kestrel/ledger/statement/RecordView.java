@@ -6,7 +6,9 @@ import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.protocol.Streams;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -20,10 +22,14 @@ final class RecordView {
     final List<Outline> outlines = new ArrayList<>();
     final CountedRecord counted;
 
+    /** No closing can be added to such a view, so none can overrule its dates. */
+    final boolean endsAtRestore;
+
     /** What each group's replay reads. */
     private final List<RecordSource> records = new ArrayList<>();
 
     private final List<Optional<Shortcut>> shortcuts = new ArrayList<>();
+    private final Map<Integer, Long> firstTimesMs = new HashMap<>();
 
     /** Does the work again, without that daybook, whenever one fails under it. So the work must give nothing out before it is done. */
     static <T> T withAny(
@@ -31,7 +37,7 @@ final class RecordView {
         List<Daybook> left = new ArrayList<>(daybooks);
         while (true) {
             try {
-                return work.apply(() -> new RecordView(CountedRecord.forStatements(rows), left, omsGroups));
+                return work.apply(() -> new RecordView(CountedRecord.forStatements(rows), left, omsGroups, false));
             } catch (Shortcut.Failure failure) {
                 left.remove(failure.daybook());
             }
@@ -40,10 +46,11 @@ final class RecordView {
 
     /** As it stood before a restore. No daybook is of that. */
     static RecordView before(int generation, RecordSource rows, int omsGroups) {
-        return new RecordView(CountedRecord.forStatementsBefore(generation, rows), List.of(), omsGroups);
+        return new RecordView(CountedRecord.forStatementsBefore(generation, rows), List.of(), omsGroups, true);
     }
 
-    private RecordView(CountedRecord ledgers, List<Daybook> daybooks, int omsGroups) {
+    private RecordView(CountedRecord ledgers, List<Daybook> daybooks, int omsGroups, boolean endsAtRestore) {
+        this.endsAtRestore = endsAtRestore;
         counted = ledgers;
         var record = new FixedRecord(ledgers);
         List<Optional<Shortcut>> best = IntStream.rangeClosed(1, omsGroups)
@@ -98,6 +105,40 @@ final class RecordView {
         } else {
             replay.moveTo(Place.START, null);
             replay.runUntil(changeId -> false);
+        }
+    }
+
+    /**
+     * The time that an entry counts as having, if no earlier one of its group has a time that counts. An overruled entry stays with the
+     * one before it, so these go with the one after them.
+     */
+    long firstTimeMs(Outline group, long publishedMs, int closings) {
+        return group.overrules(publishedMs, closings)
+                ? firstTimesMs.computeIfAbsent(group.group, unused -> new FirstTime(group).timeMs)
+                : publishedMs;
+    }
+
+    private final class FirstTime implements Replay.Visitor {
+        private final Outline group;
+        private final Replay replay;
+        private long timeMs = Long.MAX_VALUE;
+
+        FirstTime(Outline group) {
+            this.group = group;
+            replay = replayOf(group, this);
+            run(replay, DailyStatement.EVERY_ACCOUNT, 0, Integer.MAX_VALUE);
+        }
+
+        @Override
+        public void onTime(long publishedMs) {
+            if (!hasEnough() && !group.overrules(publishedMs, replay.closings())) {
+                timeMs = publishedMs;
+            }
+        }
+
+        @Override
+        public boolean hasEnough() {
+            return timeMs != Long.MAX_VALUE;
         }
     }
 

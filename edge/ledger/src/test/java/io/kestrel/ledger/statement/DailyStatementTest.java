@@ -217,6 +217,7 @@ class DailyStatementTest {
 
         // Nor does Tuesday's transfer show it of the trades.
         transfer(nowMs - 1, "in", 1);
+        close(nowMs);
         Trade unposted = trades.get(0).remove(0);
         assertThatThrownBy(this::monday).hasMessageContaining("cannot be proved complete");
         trades.get(0).add(unposted);
@@ -311,12 +312,37 @@ class DailyStatementTest {
         oneGroup();
         transfer(NOON + DAY_MS, "tuesday", 500);
         transfer(NOON + 2 * DAY_MS, "wednesday", 20);
-        List<List<String>> before = List.of(monday(), statement(MONDAY.plusDays(1), ZoneOffset.UTC, 1));
-
         trade(1, NOON, 1, 1);
         IntStream.range(0, 3).forEach(step -> transfer(NOON + step * 180_000L, "misdated" + step, 1));
-        assertThat(List.of(monday(), statement(MONDAY.plusDays(1), ZoneOffset.UTC, 1)))
-                .isEqualTo(before);
+
+        assertThat(closedAndRead(MONDAY))
+                .containsExactly(
+                        "1 USD opening 0.00", "1 USD brought_forward 10000.00 10000.00", "1 USD closing 10000.00");
+        assertThat(closedAndRead(MONDAY.plusDays(1)))
+                .containsExactly(
+                        "1 USD opening 10000.00", "1 USD deposit tuesday 5.00 10005.00", "1 USD closing 10005.00");
+    }
+
+    @Test
+    void aChangeFromAfterMidnightProvesNoDayUntilAClosingFollowsIt() {
+        oneGroup();
+        nowMs = NOON + DAY_MS / 2 + 2_000;
+        transfer(nowMs - 1_000, "in", 100);
+        assertThatThrownBy(this::monday).hasMessageContaining("has a closing of oms-1 after the day's end");
+
+        close(nowMs);
+        assertThat(monday()).contains("1 USD closing 10000.00");
+    }
+
+    @Test
+    void aGroupsFirstEntriesThatWereDatedAheadGoWithTheNext() {
+        groups = 1;
+        open(1, NOON + DAY_MS, Change.Cause.START, 0);
+        transfer(NOON + DAY_MS, "in", 100);
+        close(NOON);
+
+        assertThat(closedAndRead(MONDAY))
+                .containsExactly("1 USD opening 0.00", "1 USD deposit in 1.00 1.00", "1 USD closing 1.00");
     }
 
     @Test

@@ -245,7 +245,7 @@ final class ModelVenue {
         if (state.owesMark.remove(group) != null) {
             mark(group, new Change.Settled(1, settledBy(group)));
         }
-        var change = new Change(nowMs, lastId(Streams.trades(group)), 0, event, List.of(marks));
+        var change = new Change(nowMs, lastId(Streams.trades(group)), transfers, event, List.of(marks));
         append(Streams.changes(group), out -> Change.CODEC.write(change, out));
     }
 
