@@ -11,3 +11,8 @@ Old copies of both the bus and the ledgers that are no older than the backup sti
 **Cost.** After such a restore the days since the last kept entry have no statement, even if the ledgers were intact.
 
 **Test.** `RestoredOntoEmptyLedgersTest.aNewBusDoesNotProveThatTheRecordIsWhole`, which failed without the fix.
+
+## Old copies of the bus and the ledgers
+
+A model that tested the operator's tools staged what was left: the printed day lost its withdrawal. Now [only a group's own logs prove its end](restore-inventory.md), and not even those if matching, the bus or a ledger has more.
+That day fails instead. `VerdictTest` shows both rules. Old copies of every one of them, after a reboot, cannot be told from a venue that stopped then.

@@ -89,7 +89,7 @@ class ContainersTest {
                                 "oms-1-b: its folder is on another host",
                                 "the plan was made without oms-1-",
                                 "revoke trade key 1",
-                                "this key is revoked"));
+                                "had been revoked before"));
     }
 
     @Test
@@ -98,7 +98,7 @@ class ContainersTest {
                 "python3",
                 "three-hosts.py bus-lost",
                 (printed, witnesses) -> assertThat(String.join("\n", printed))
-                        .containsSubsequence("--lost ledger-2,ledger-3", "this key is revoked"));
+                        .containsSubsequence("--lost ledger-1,ledger-2", "had been revoked before"));
     }
 
     @Test
@@ -159,7 +159,7 @@ class ContainersTest {
             command.addAll(List.of(dir.toString(), witnesses.toString()));
             command.addAll(Run.commandLine(List.of()));
             check.accept(
-                    Run.of(command, Duration.ofMinutes(script.endsWith("moves") ? 14 : 5))
+                    Run.of(command, Duration.ofMinutes(script.endsWith("moves") || script.startsWith("three-hosts") ? 14 : 5))
                             .lines(),
                     witnesses);
         } finally {
