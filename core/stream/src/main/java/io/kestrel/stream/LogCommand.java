@@ -76,9 +76,30 @@ public sealed interface LogCommand {
     record Skip(Identity by, String stream, Position to) implements LogCommand {}
 
     /**
+     * The first command after a restore or a forced admission. It is one entry, so no change of leader can come between its steps, and
+     * nothing is written to one stream while another is still in the old life. Nodes of 0.7.0 cannot apply it.
+     *
+     * @param steps encoded commands, which are applied in order
+     */
+    @Tag(50)
+    record StartLife(List<DirectBuffer> steps) implements LogCommand {
+        public static StartLife of(List<LogCommand> steps) {
+            return new StartLife(steps.stream().map(CODEC::encode).toList());
+        }
+    }
+
+    /** A step of {@link StartLife}. Receivers hold these tails, which lost entries had written. Output that is behind goes on from them. */
+    @Tag(51)
+    record GoOnFrom(List<NodeStatus.Input> published) implements LogCommand {}
+
+    /** A step of {@link StartLife}. See {@link Machine#markDateGuessed}. */
+    @Tag(52)
+    record MarkDateGuessed() implements LogCommand {}
+
+    /**
      * Every leader says which era it is in. A forced admission starts a new one.
      *
-     * @param published tails that receivers hold and lost entries had written; output that is behind goes on from them
+     * @param published as in {@link GoOnFrom}, in the logs of 0.7.0 and earlier
      * @param claims see {@link Machine#keepClaims}
      */
     @Tag(29)

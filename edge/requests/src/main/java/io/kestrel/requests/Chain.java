@@ -1,5 +1,6 @@
 package io.kestrel.requests;
 
+import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Recorded.Point;
@@ -50,6 +51,7 @@ final class Chain {
         List<Part> shared = new ArrayList<>();
         for (Part part : parts.stream()
                 .distinct()
+                .filter(part -> !(isStray(part.start()) && record.isEmpty(part)))
                 .sorted(Comparator.comparing(Part::start)
                         .thenComparing(Part::lastId, Comparator.reverseOrder())
                         .thenComparing(Part::sealed, Comparator.reverseOrder()))
@@ -89,7 +91,7 @@ final class Chain {
         Stretch next = stretches.get(at);
         List<Hole> holes = new ArrayList<>();
         if (reached.isBefore(next.start())) {
-            Point needed = summary(next.first()).goesOnFrom();
+            Point needed = goesOnFrom(at);
             int last = lastThatStartsBefore(needed, at);
             if (reached.isBefore(needed)) {
                 if (record.hadRows(reached, next.start()) || !isEmptyTail(at)) {
@@ -109,6 +111,31 @@ final class Chain {
             }
         }
         return holes.stream();
+    }
+
+    /**
+     * Release 0.7.0 cut a part before it began a restored group's life, if the date was a guess. That part has the old life's number and
+     * the new life's IDs, and usually only a census.
+     */
+    static boolean isStray(Point point) {
+        return point.life() > 0 && Generations.of(point.id()) > point.life() / Epoch.FIRST_LIFE;
+    }
+
+    /** A cut that follows a stray part does not say where the old life was left. That life must at least reach the leader that the cut names. */
+    private Point goesOnFrom(int at) {
+        Summary first = summary(stretches.get(at).first());
+        Point named = first.goesOnFrom();
+        if (first.cut().isEmpty() || !isStray(named)) {
+            return named;
+        }
+        long ledMs = first.cut().get(0).ledMs();
+        int last = lastThatStartsBefore(named, at);
+        for (int old = last; old >= 0 && stretches.get(old).life() == named.life(); old--) {
+            if (stretches.get(old).parts().stream().map(this::summary).anyMatch(part -> part.mayReach(ledMs))) {
+                return stretches.get(last).end();
+            }
+        }
+        return named;
     }
 
     /** Whether its parts are of different logs, so that its rows are not those of one course of events. */
@@ -219,7 +246,7 @@ final class Chain {
         if (at == 0 || at + tail.size() == stretches.size()) {
             return false;
         }
-        Point needed = summary(stretches.get(at + tail.size()).first()).goesOnFrom();
+        Point needed = goesOnFrom(at + tail.size());
         return !stretches.get(at - 1).end().isBefore(needed)
                 && tail.stream().flatMap(stretch -> stretch.parts().stream()).allMatch(record::isEmpty);
     }
@@ -234,6 +261,7 @@ final class Chain {
         int last = lastThatStartsBefore(needed, at + 1);
         // A restore starts a generation, and goes on from committed entries alone.
         if (last < 0
+                || isStray(needed)
                 || Generations.of(needed.id()) != Generations.of(next.part().afterId())) {
             return Optional.empty();
         }

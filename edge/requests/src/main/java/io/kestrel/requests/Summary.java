@@ -87,6 +87,20 @@ record Summary(
                 .reduce(UNKNOWN, (earlier, later) -> later);
     }
 
+    /** False if it shows that all its messages were written under earlier leaders than one. */
+    boolean mayReach(long leaderMs) {
+        long lastLedMs = ledMs(part.lastId());
+        return lastLedMs == UNKNOWN
+                || lastLedMs >= leaderMs
+                || leaders.stream().anyMatch(led -> led.timeMs() == leaderMs);
+    }
+
+    /** Whether it is of the life in which a promotion delivers what was between the groups. No leader has marked that life. */
+    boolean isInterim() {
+        return leaders.isEmpty()
+                && cut.stream().anyMatch(first -> first.before().life() != first.life() || first.ledMs() == 0);
+    }
+
     boolean isFounding() {
         return cut.stream().anyMatch(Recorded.Cut::founding);
     }

@@ -170,6 +170,10 @@ final class TestVenue {
         return new OmsReply.Date(timeMs, "");
     }
 
+    OmsMachine oms(int group) {
+        return oms.get(group - 1);
+    }
+
     Kept stream(String name) {
         return streams.computeIfAbsent(name, unused -> new Kept());
     }

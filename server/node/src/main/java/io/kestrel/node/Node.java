@@ -8,6 +8,7 @@ import io.kestrel.matching.MatchingMachine;
 import io.kestrel.node.bus.BusProgram;
 import io.kestrel.node.common.CommonParts;
 import io.kestrel.node.common.Feeds;
+import io.kestrel.node.common.FirstCommands;
 import io.kestrel.node.common.LateCopies;
 import io.kestrel.node.common.LeaderDesk;
 import io.kestrel.node.common.Preparation;
@@ -82,6 +83,7 @@ public final class Node {
     private final RulesSurvey rules;
     private final RollSurvey roll;
     private final Upkeep upkeep;
+    private final FirstCommands firstCommands;
     private final KnownRevocations revocations;
     private final KeyDesk keyDesk;
     private final NodePort port;
@@ -139,6 +141,7 @@ public final class Node {
         rules = new RulesSurvey(parts);
         roll = new RollSurvey(parts);
         upkeep = new Upkeep(parts, program, outboxes -> machineOf(group, outboxes));
+        firstCommands = new FirstCommands(parts, program);
         revocations = new KnownRevocations(platform, new Lag(replica), adapter);
         keyDesk = new KeyDesk(platform);
         port = new NodePort(platform, replica.inbox(), adapter, revocations, new OutdatedNodes(config), new Dispatch());
@@ -300,8 +303,7 @@ public final class Node {
             port.sessions().stream().filter(session -> session.submitting).forEach(session -> session.link.close());
         }
         if (replica.isLeading()) {
-            program.onLeadWon();
-            upkeep.onLeadWon(revocations, rules);
+            firstCommands.log(revocations, rules);
         }
         routes.lead(replica.isLeading() ? new Epoch(config.id(), config.generation(), replica.term()) : null);
         platform.log(replica.isLeading() ? "leading in term " + replica.term() : "no longer leading");

@@ -77,13 +77,15 @@ final class Candidacy {
 
     /**
      * Whether an admission has been forced, and neither this node's log nor the operator has told it what the others have
-     * seen. A leader's first commands say that, so they use up every preparation from before its term.
+     * seen. A leader's first command says that, so it uses up every preparation from before its term.
      */
     boolean isUnprepared() {
+        return isEraUnstarted() && (preparedTerm < 0 || history.hasCommandFrom(preparedTerm + 1));
+    }
+
+    boolean isEraUnstarted() {
         long eraStart = Eras.firstTerm(Eras.of(history.term()));
-        return eraStart > 0
-                && !history.hasCommandFrom(eraStart)
-                && (preparedTerm < 0 || history.hasCommandFrom(preparedTerm + 1));
+        return eraStart > 0 && !history.hasCommandFrom(eraStart);
     }
 
     /** Whether it has much to apply that needs no leader. */

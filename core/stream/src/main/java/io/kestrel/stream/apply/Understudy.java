@@ -36,7 +36,7 @@ public final class Understudy implements Mirror.State {
         if (isEarly(command)) {
             return false;
         }
-        state.apply(index, timeMs, command);
+        state.apply(index, timeMs, command, applied -> {});
         finish();
         return true;
     }
@@ -83,7 +83,7 @@ public final class Understudy implements Mirror.State {
     /** Does the rest of an input that has paused. */
     public void finish() {
         while (state.machine.isPaused()) {
-            state.machine.resume();
+            state.resume(applied -> {});
         }
     }
 

@@ -63,6 +63,9 @@ public final class RecordParts {
     private final LongArray sentBeforeCensus;
     private final LongArray counted;
 
+    /** The time of every cut of an interim life, or zero. Only a promotion sets it, and that machine is stored and then discarded. */
+    private long interimMs;
+
     public RecordParts(OmsState state, Outbox outbox) {
         this.state = state;
         this.outbox = outbox;
@@ -79,13 +82,8 @@ public final class RecordParts {
         if (!state.venue.hasRules5()) {
             return;
         }
-        long life = Generations.of(outbox.lastId()) * Epoch.FIRST_LIFE + state.venue.get(VenueTable.ERA);
-        if (life != words.get(LIFE)) {
-            var before = new Recorded.Point(words.get(LIFE), words.get(LAST_ID));
-            words.set(LIFE, life);
-            words.set(LIFE_AFTER_ID, outbox.lastId());
-            words.set(LIFE_CHECKSUM, outbox.last().checksum());
-            cut(before, timeMs);
+        if (dueLife() != words.get(LIFE)) {
+            Recorded.Point before = beginLife(timeMs);
             noteLeader(timeMs);
             beginCensus(timeMs);
             if (state.venue.hasRules6()
@@ -98,6 +96,33 @@ public final class RecordParts {
             noteLeader(timeMs);
         }
         noteEnd();
+    }
+
+    /**
+     * For a promotion, which has moved the stream to the generation in which it delivers what was between the groups. That life has no
+     * leader and no census. Its rows have the times of the kept moment, and its cuts that of the promotion, since the lost site went on.
+     */
+    public void beginInterimLife(long timeMs) {
+        interimMs = timeMs;
+        beginLife(timeMs);
+        words.set(LED_MS, 0);
+        words.set(UNCOUNTED, 0);
+        state.venue.matchingGroups().forEach(group -> counted.set(group, words.get(CENSUSES)));
+        noteEnd();
+    }
+
+    private long dueLife() {
+        return Generations.of(outbox.lastId()) * Epoch.FIRST_LIFE + state.venue.get(VenueTable.ERA);
+    }
+
+    /** Returns the point that it goes on from. */
+    private Recorded.Point beginLife(long timeMs) {
+        var before = new Recorded.Point(words.get(LIFE), words.get(LAST_ID));
+        words.set(LIFE, dueLife());
+        words.set(LIFE_AFTER_ID, outbox.lastId());
+        words.set(LIFE_CHECKSUM, outbox.last().checksum());
+        cut(before, timeMs);
+        return before;
     }
 
     /** Only a receipt shows when a restored venue began by matching's clock. Handing over a halt brings one, and a restore that does not halt has lost nothing. */
@@ -117,7 +142,7 @@ public final class RecordParts {
         if (words.get(LIFE) == 0) {
             return;
         }
-        if (isFull() || timeMs / HOUR_MS != words.get(CUT_MS) / HOUR_MS) {
+        if (isFull() || (timeMs / HOUR_MS != words.get(CUT_MS) / HOUR_MS && interimMs == 0)) {
             seal(timeMs);
         }
         if (isCounting() && timeMs != words.get(COUNTED_MS)) {
@@ -145,7 +170,9 @@ public final class RecordParts {
 
     /** Ends the part, unless it is empty. */
     public void seal(long timeMs) {
-        if (words.get(LIFE) != 0 && outbox.lastId() > words.get(CUT_AFTER_ID) + 1) {
+        if (interimMs != 0) {
+            cut(new Recorded.Point(words.get(LIFE), outbox.lastId()), interimMs);
+        } else if (words.get(LIFE) != 0 && outbox.lastId() > words.get(CUT_AFTER_ID) + 1) {
             boolean newDay = timeMs / DAY_MS != words.get(CUT_MS) / DAY_MS;
             cut(new Recorded.Point(words.get(LIFE), outbox.lastId()), timeMs);
             if (!isCounting() && outbox.lastId() - words.get(CENSUS_AFTER_ID) > censusSpacing(newDay)) {

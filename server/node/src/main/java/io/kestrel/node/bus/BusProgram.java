@@ -183,8 +183,8 @@ public final class BusProgram implements Program {
     }
 
     @Override
-    public void onLeadWon() {
-        newBus.onLeadWon();
+    public List<LogCommand> foundingCommands() {
+        return newBus.firstHolds();
     }
 
     @Override

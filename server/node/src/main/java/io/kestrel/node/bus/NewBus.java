@@ -17,6 +17,7 @@ import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.apply.MachineAdapter;
 import io.kestrel.stream.apply.Proposer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,17 +64,17 @@ final class NewBus {
         this.comparedNs = platform.nanoTime() - COMPARE_NS;
     }
 
-    /** Comes before the rules are started, so the next leader does it again if only a part was committed. */
-    void onLeadWon() {
+    /** They come before the rules are started, so the next leader logs them again if only a part was committed. */
+    List<LogCommand> firstHolds() {
+        List<LogCommand> holds = new ArrayList<>();
         if (!setUp && !hasRules() && adapter.inputs().isEmpty()) {
             for (String stream : streams) {
                 for (String hold : List.of(BusHolds.SETUP, BusHolds.REPAIR)) {
-                    proposer.propose(
-                            new LogCommand.Call(BusCall.CODEC.encode(new BusCall.Register(stream, hold))),
-                            applied -> {});
+                    holds.add(new LogCommand.Call(BusCall.CODEC.encode(new BusCall.Register(stream, hold))));
                 }
             }
         }
+        return holds;
     }
 
     /** Only while the machine is at rest. */

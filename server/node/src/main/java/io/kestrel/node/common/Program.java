@@ -47,7 +47,12 @@ public interface Program extends Routes.Router {
 
     default void onLeadChanged() {}
 
-    /** Comes before any other proposal of a new leader. */
+    /** What a new leader logs before a new group's rules start. */
+    default List<LogCommand> foundingCommands() {
+        return List.of();
+    }
+
+    /** Comes before a new leader serves. If a life is due, it has been started. */
     default void onLeadWon() {}
 
     /** An operator has had this leader take its source as the date. */
@@ -79,7 +84,9 @@ public interface Program extends Routes.Router {
     default void onReceiptsProposed(String stream, long lastSequence) {}
 
     /** After a forced admission, for a machine that has its own list of revoked keys. */
-    default void revokeIfLost(LogCommand.Revoke revoke) {}
+    default Optional<LogCommand> revocationIfLost(LogCommand.Revoke revoke) {
+        return Optional.empty();
+    }
 
     /** The number of the list that a node's command replaces whole, if no version protects that list from a late copy. */
     default OptionalInt listReplacedBy(DirectBuffer command) {

@@ -14,6 +14,7 @@ import io.kestrel.stream.apply.Proposer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -54,15 +55,16 @@ public final class RulesSurvey {
         kept = true;
     }
 
-    /** Call it before a new leader serves, so that nothing outside the state machines meets rules older than the previous release's. */
-    public void onLeadWon() {
+    /** What a new leader starts before it serves, so that nothing outside the state machines meets rules older than the previous release's. */
+    Optional<LogCommand> overdue() {
         Rules rules = adapter.machine().rules();
         if (rules.started() < Math.min(rules.known(), Rules.BASELINE)) {
             // The group is new or comes from 0.1.0, so all its members start on this release.
-            proposer.propose(new LogCommand.StartRules(rules.known()), applied -> {});
+            return Optional.of(new LogCommand.StartRules(rules.known()));
         } else if (!kept && rules.started() < knownToAll(rules)) {
-            proposer.propose(new LogCommand.StartRules(knownToAll(rules)), applied -> {});
+            return Optional.of(new LogCommand.StartRules(knownToAll(rules)));
         }
+        return Optional.empty();
     }
 
     /** A release that lacks these cannot join, so they wait for nobody. */

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.node.port.CallerSession;
 import io.kestrel.node.port.KeyDesk;
-import io.kestrel.node.port.KnownRevocations;
 import io.kestrel.platform.Disk;
 import io.kestrel.platform.Platform;
-import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.NoOtherCase;
 import io.kestrel.protocol.NodeMessage;
@@ -37,7 +35,6 @@ public final class Upkeep {
     public static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[0]);
 
     private final Platform platform;
-    private final long generation;
     private final String group;
     private final ReplicaView replica;
     private final MachineAdapter adapter;
@@ -62,7 +59,6 @@ public final class Upkeep {
         this.feeds = node.feeds();
         this.preparation = node.preparation();
         this.disk = node.disk();
-        this.generation = node.config().generation();
         this.replay = node.replica()::replayInto;
         this.downloads = new SnapshotDownloads(platform, disk);
         this.program = program;
@@ -118,29 +114,8 @@ public final class Upkeep {
         }
     }
 
-    /** Comes before any other proposal of a new leader, so no trader is told anything new under an old number. */
-    public void onLeadWon(KnownRevocations revocations, RulesSurvey rules) {
-        preparation.dropWhatIsFrom(revocations::inWholeLog);
-        if (generation > 1 && !program.visibleStreams().isEmpty() && adapter.isBlank()) {
-            proposer.propose(new LogCommand.StartGeneration(generation, program.visibleStreams()), applied -> {});
-        }
-        rules.onLeadWon();
-        preparation.exchanges().forEach(lost -> proposer.propose(new LogCommand.GoOnAfter(lost), applied -> {}));
-        proposer.propose(
-                new LogCommand.StartEra(Eras.of(replica.term()), preparation.published(), preparation.claims()),
-                applied -> {});
-        preparation.revocations().forEach(this::revokeIfLost);
-    }
-
     public void forget(CallerSession session) {
         downloads.forget(session);
-    }
-
-    private void revokeIfLost(LogCommand.Revoke revoke) {
-        if (revoke.key().reachesReplicas() && !adapter.revoked().contains(revoke.key())) {
-            proposer.propose(revoke, applied -> {});
-        }
-        program.revokeIfLost(revoke);
     }
 
     private String hold(CallerSession session, NodeMessage.HoldInput hold, Consumer<DirectBuffer> reply) {

@@ -273,11 +273,11 @@ public final class OmsProgram implements Program {
     }
 
     @Override
-    public void revokeIfLost(LogCommand.Revoke revoke) {
-        if (!machine().isRevoked(revoke.key())) {
-            OmsCall call = new OmsCall.Admin(revoke.by(), new OmsChange.Revoke(revoke.key()));
-            node.proposer().propose(new LogCommand.Call(OmsCall.CODEC.encode(call)), applied -> {});
-        }
+    public Optional<LogCommand> revocationIfLost(LogCommand.Revoke revoke) {
+        OmsCall call = new OmsCall.Admin(revoke.by(), new OmsChange.Revoke(revoke.key()));
+        return machine().isRevoked(revoke.key())
+                ? Optional.empty()
+                : Optional.of(new LogCommand.Call(OmsCall.CODEC.encode(call)));
     }
 
     /** The lists are the copies of the bus groups' consumers. */
