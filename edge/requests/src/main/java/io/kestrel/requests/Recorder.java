@@ -205,6 +205,7 @@ public final class Recorder implements Closeable {
         } finally {
             sealing.abandon();
             closeSpool();
+            shelf.deleteReplaced();
         }
     }
 

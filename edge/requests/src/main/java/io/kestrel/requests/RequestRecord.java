@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -393,12 +394,15 @@ public final class RequestRecord {
     }
 
     private <T> T ask(Question question, Function<DirectBuffer, T> decoder) {
+        // The copy that fails last may never have had the part.
+        Set<String> causes = new LinkedHashSet<>();
         for (int tried = 1; ; tried++) {
             try {
                 return decoder.apply(copies.get(0).ask(question));
             } catch (KestrelException e) {
+                causes.add(String.valueOf(e.getMessage()));
                 if (tried == copies.size()) {
-                    throw e;
+                    throw causes.size() == 1 ? e : new KestrelException(String.join("; ", causes), e);
                 }
                 Collections.rotate(copies, -1);
             }

@@ -56,6 +56,8 @@ public final class Shelf {
 
     private final NavigableSet<Part> sealed = new ConcurrentSkipListSet<>(BY_END);
 
+    private final ReplacedParts replaced = new ReplacedParts();
+
     /** Sealed parts that have been found damaged or missing. */
     private final Set<Part> doubted = ConcurrentHashMap.newKeySet();
 
@@ -236,6 +238,12 @@ public final class Shelf {
         return loaded;
     }
 
+    void requireLoaded() {
+        if (!loaded) {
+            throw new KestrelException("it has yet to read " + folder);
+        }
+    }
+
     void setLoaded(boolean now) {
         loaded = now;
         if (now) {
@@ -274,9 +282,7 @@ public final class Shelf {
 
     /** It starts at the last dated part before the first that reaches {@code fromMs}, so that a reader sees how those two join. */
     Stream<Part> after(Point point, long fromMs) {
-        if (!loaded) {
-            throw new KestrelException("it has yet to read " + folder);
-        }
+        requireLoaded();
         List<Part> open = spooledParts();
         NavigableSet<Part> later = endingAfter(point);
         Optional<Part> before = later.stream()
@@ -288,15 +294,45 @@ public final class Shelf {
                 open.stream().filter(part -> point.isBefore(part.end())));
     }
 
-    /** The part of that name, or one that starts with its messages: a spool that has grown or been sealed, or that is yet to be. */
+    /**
+     * The part of that name, even if it has been replaced, or one that starts with its messages: a spool that has grown or been sealed,
+     * or that is yet to be. It looks in the order in which parts move on, so it misses none.
+     */
     Optional<Part> find(Part named) {
-        if (sealed.contains(named) && named.sealed()) {
+        if (named.sealed() && (sealed.contains(named) || replaced.filesOf(named).isPresent())) {
             return Optional.of(named);
         }
-        return Stream.concat(
-                        spooledParts().stream(), overlapping(named).stream().filter(own -> !named.sealed()))
-                .filter(own -> own.start().equals(named.start()) && own.contains(named))
+        List<Part> own = new ArrayList<>(spooledParts());
+        if (!named.sealed()) {
+            own.addAll(overlapping(named));
+            own.addAll(replaced.parts());
+        }
+        return own.stream()
+                .filter(part -> part.start().equals(named.start()) && part.contains(named))
                 .findFirst();
+    }
+
+    /** Only inside {@link #steadily}, since a part's files move when it is replaced. */
+    Path fileOf(Part part, PartTable table) {
+        return replaced.filesOf(part)
+                .filter(files -> !sealed.contains(part))
+                .map(files -> files.of(table))
+                .orElseGet(() -> part.fileIn(folder, table));
+    }
+
+    interface FileReading<T> {
+        T get() throws IOException;
+    }
+
+    /** If it fails, it is done again while no part can be replaced. Only that can show damage. */
+    <T> T steadily(FileReading<T> reading) throws IOException {
+        try {
+            return reading.get();
+        } catch (DamagedException | NoSuchFileException perhapsMoved) {
+            synchronized (this) {
+                return reading.get();
+            }
+        }
     }
 
     /** Whether it has some message under each ID of a part. */
@@ -344,12 +380,15 @@ public final class Shelf {
     }
 
     Summary describe(Part part) throws IOException {
-        Path file = part.fileIn(folder, PartTable.REQUESTS);
         if (part.sealed()) {
-            try (ParquetReader reader = ParquetReader.open(file)) {
-                return summaryIn(reader, part, file);
-            }
+            return steadily(() -> {
+                Path file = fileOf(part, PartTable.REQUESTS);
+                try (ParquetReader reader = ParquetReader.open(file)) {
+                    return summaryIn(reader, part, file);
+                }
+            });
         }
+        Path file = part.fileIn(folder, PartTable.REQUESTS);
         try (var rows = new SpooledRows(file, cluster, part.lastId(), Question.Filter.NONE)) {
             return rows.summary();
         }
@@ -386,7 +425,7 @@ public final class Shelf {
 
     private void checkFiles(Part part) throws IOException {
         for (PartTable table : PartTable.values()) {
-            check(part.fileIn(folder, table), part);
+            steadily(() -> check(fileOf(part, table), part));
         }
     }
 
@@ -452,7 +491,12 @@ public final class Shelf {
         return new Drafts(Drafts.in(day), Drafts.in(day));
     }
 
+    synchronized void deleteReplaced() throws IOException {
+        replaced.delete(any -> true);
+    }
+
     void deleteDrafts() throws IOException {
+        deleteReplaced();
         for (Path file : files()) {
             if (file.toString().endsWith(Drafts.SUFFIX)) {
                 Files.deleteIfExists(file);
@@ -467,6 +511,10 @@ public final class Shelf {
         for (Part own : overlapping(part)) {
             Summary other = describeIfSound(own).orElse(null);
             if (other != null && other.holds(summary) && checkSealed(own)) {
+                // A reader may have listed the spool that they were made from.
+                if (!own.equals(part)) {
+                    keepReplaced(part, drafts);
+                }
                 return;
             } else if (other != null && summary.holds(other)) {
                 held.add(own);
@@ -480,9 +528,23 @@ public final class Shelf {
         sync(dayOf(part));
         put(part);
         noteEnd(part);
-        for (Part replaced : held) {
-            if (!replaced.equals(part)) {
-                delete(replaced);
+        for (Part shorter : held) {
+            if (!shorter.equals(part)) {
+                keepReplaced(
+                        shorter,
+                        new Drafts(
+                                shorter.fileIn(folder, PartTable.REQUESTS), shorter.fileIn(folder, PartTable.RESULTS)));
+            }
+        }
+    }
+
+    private void keepReplaced(Part part, Drafts files) throws IOException {
+        var kept = new Drafts(Drafts.in(dayOf(part)), Drafts.in(dayOf(part)));
+        replaced.add(part, kept);
+        sealed.remove(part);
+        for (PartTable table : PartTable.values()) {
+            if (Files.exists(files.of(table))) {
+                Files.move(files.of(table), kept.of(table), StandardCopyOption.ATOMIC_MOVE);
             }
         }
     }
@@ -492,10 +554,16 @@ public final class Shelf {
         for (PartTable table : PartTable.values()) {
             Files.deleteIfExists(part.fileIn(folder, table));
         }
+        replaced.delete(part::overlaps);
+        deleteDayIfEmpty(part.fileIn(folder, PartTable.REQUESTS));
+    }
+
+    static void deleteDayIfEmpty(Path deletedFile) throws IOException {
+        Path day = requireNonNull(deletedFile.getParent());
         // The day may be a symbolic link, which could be deleted whatever lies behind it.
-        try (Stream<Path> rest = Files.list(dayOf(part))) {
+        try (Stream<Path> rest = Files.list(day)) {
             if (rest.findAny().isEmpty()) {
-                Files.delete(dayOf(part));
+                Files.delete(day);
             }
         } catch (NoSuchFileException ignored) {
             // It is gone already, or its storage is away.

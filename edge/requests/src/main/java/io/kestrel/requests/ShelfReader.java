@@ -79,9 +79,11 @@ record ShelfReader(Shelf shelf) implements RequestSource {
     }
 
     private DirectBuffer from(Part named, Reading reading) {
-        Part held = shelf.find(named).orElseThrow(() -> new KestrelException("it lacks that part of the record"));
+        Part held = shelf.find(named).orElseThrow(() -> absence(named));
         try {
-            return reading.of(held.sealed() ? held : Part.spooled(held.life(), held.afterId(), named.lastId()));
+            return held.sealed()
+                    ? shelf.steadily(() -> reading.of(held))
+                    : reading.of(Part.spooled(held.life(), held.afterId(), named.lastId()));
         } catch (DamagedException | NoSuchFileException e) {
             if (!held.sealed() && shelf.find(named).filter(Part::sealed).isPresent()) {
                 return from(named, reading);
@@ -93,11 +95,17 @@ record ShelfReader(Shelf shelf) implements RequestSource {
         }
     }
 
+    private KestrelException absence(Part named) {
+        shelf.requireLoaded();
+        return new KestrelException(
+                "it lacks the part of the record with IDs " + (named.afterId() + 1) + " to " + named.lastId());
+    }
+
     private DirectBuffer piece(Part part, Question.ReadFile read) throws IOException {
         if (!part.equals(read.part()) || read.offset() < 0) {
             throw new KestrelException("it no longer has that file");
         }
-        try (FileChannel file = FileChannel.open(part.fileIn(shelf.folder, read.table()))) {
+        try (FileChannel file = FileChannel.open(shelf.fileOf(part, read.table()))) {
             ByteBuffer piece = ByteBuffer.allocate(PIECE_BYTES);
             return new UnsafeBuffer(piece, 0, Math.max(0, file.read(piece, read.offset())));
         }
@@ -105,7 +113,7 @@ record ShelfReader(Shelf shelf) implements RequestSource {
 
     private DirectBuffer scan(Part part, Question.Scan scan) throws IOException {
         var page = new Page(scan.table().columns(), Math.min(scan.limit(), Question.Scan.MOST_ROWS));
-        Path file = part.fileIn(shelf.folder, scan.table());
+        Path file = shelf.fileOf(part, scan.table());
         if (part.sealed()) {
             try (ParquetReader reader = ParquetReader.open(file)) {
                 shelf.summaryIn(reader, part, file);

@@ -48,6 +48,8 @@ class OmsModelTest {
     private static final String[][] STEPS_OF_MARKETS = {{"1", "0.01"}, {"50", "0.001"}, {"1", "0.002"}, {"0.01", "0.03"}
     };
 
+    private static final int PREVIOUS_RULES = OmsMachine.RULES_VERSION - 1;
+
     private static final List<Market> MARKETS =
             List.of(new Market(1, 0, 10, 1), new Market(2, 0, 10, 5), new Market(2, 1, 20, 2), new Market(0, 2, 3, 3));
 
@@ -69,10 +71,21 @@ class OmsModelTest {
         Statistics.coverage(cases -> cases.check(true).percentage(percent -> percent > 50));
     }
 
-    /** They replay old logs, and the second stay in force during an upgrade. */
-    @Property(tries = 90, seed = "1", shrinking = ShrinkingMode.OFF)
+    /** They stay in force during an upgrade. */
+    @Property(tries = 20, seed = "1", shrinking = ShrinkingMode.OFF)
+    void soDoThePreviousRules(
+            @ForAll long seed,
+            @ForAll @IntRange(min = 1, max = 3) int omsGroups,
+            @ForAll @IntRange(min = 1, max = 3) int matchingGroups,
+            @ForAll boolean hugePrices) {
+        assertThat(run(PREVIOUS_RULES, seed, omsGroups, matchingGroups, hugePrices).kinds)
+                .contains(Report.Kind.AMENDED);
+    }
+
+    /** They replay old logs. */
+    @Property(tries = 60, seed = "1", shrinking = ShrinkingMode.OFF)
     void soDoTheEarlierRules(
-            @ForAll @IntRange(min = 1, max = OmsMachine.RULES_VERSION - 1) int rules,
+            @ForAll @IntRange(min = 1, max = PREVIOUS_RULES - 1) int rules,
             @ForAll long seed,
             @ForAll @IntRange(min = 1, max = 3) int omsGroups,
             @ForAll @IntRange(min = 1, max = 3) int matchingGroups,
@@ -81,7 +94,7 @@ class OmsModelTest {
 
         assertThat(run.kinds.contains(Report.Kind.AMENDED)).isEqualTo(rules > 1);
         Statistics.collect(rules);
-        Statistics.coverage(cases -> IntStream.range(1, OmsMachine.RULES_VERSION)
+        Statistics.coverage(cases -> IntStream.range(1, PREVIOUS_RULES)
                 .forEach(version -> cases.check(version).count(count -> count >= 5)));
     }
 

@@ -261,7 +261,7 @@ class SitesTest {
     private static void assertEntriesAddUp(TestCluster local) {
         assertThat(local.ok("verify"))
                 .anyMatch(line -> line.contains("its entries add up"))
-                .noneMatch(line -> line.matches(".*(undid posted entries in [1-9]|LOST).*"));
+                .noneMatch(line -> line.matches(".*(undid posted entries in [1-9]|LOST|not checked).*"));
     }
 
     private static void assertTheLastSettledFillIsRecorded(TestCluster local) throws IOException {
