@@ -4,8 +4,8 @@ Stated as a limit in [the design of shared accounts](shared-accounts.md), and sh
 
 **Cause.** A recovery raises every account's floor to its own date. That date started at the backup's or at the last closing, so slow clocks left the floor below the lost IDs.
 
-**Fix.** The restored date starts no earlier than the last that [any place shows](restore-inventory.md): order management's logs, and the changes on the bus and in the ledgers. If order management's end is not proved, matching's logs and the last trade count too.
+**Fix.** The restored date starts no earlier than the last that [any place shows](restore-inventory.md): order management's logs, and the changes on the bus and in the ledgers. If order management's end is not proved, matching's logs, the last trade and the record of requests count too.
 
 **What is left.** A request that came after all that is left, on clocks that are slower than that gap.
 
-**Test.** `RestoreInventoryTest.theRestoredDateStartsAfterTheLastEntryThatAnyFolderShows`.
+**Tests.** `RestoreInventoryTest.theRestoredDateStartsAfter...` and `orAfterTheLastRequest...`.

@@ -159,7 +159,10 @@ class ContainersTest {
             command.addAll(List.of(dir.toString(), witnesses.toString()));
             command.addAll(Run.commandLine(List.of()));
             check.accept(
-                    Run.of(command, Duration.ofMinutes(script.endsWith("moves") || script.startsWith("three-hosts") ? 14 : 5))
+                    Run.of(
+                                    command,
+                                    Duration.ofMinutes(
+                                            script.endsWith("moves") || script.startsWith("three-hosts") ? 14 : 5))
                             .lines(),
                     witnesses);
         } finally {

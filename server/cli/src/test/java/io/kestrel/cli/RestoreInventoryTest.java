@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.NodeClient;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.operations.recovery.Backup;
 import io.kestrel.operations.recovery.Plan;
 import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.NodeMessage;
@@ -118,19 +119,40 @@ class RestoreInventoryTest {
     @Test
     void theRestoredDateStartsAfterTheLastEntryThatAnyFolderShows() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
-            UnpublishedResultsTest.fund(local);
-            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
-            long orderedMs = System.currentTimeMillis();
-            try (Cluster cluster = local.open();
-                    var trader = new TestTrader(cluster, cluster.tradeKey(1))) {
-                assertThat(trader.buy(1, 77, 3)).isEqualTo(Outcome.ACCEPTED);
-            }
+            long backupMs = orderAfterABackup(local);
             local.ok("down");
 
             local.ok(restore() + " --accept-data-loss");
 
-            assertThat(planOf(local).closedMs()).isGreaterThanOrEqualTo(orderedMs);
+            assertThat(planOf(local).closedMs()).isGreaterThan(backupMs);
         }
+    }
+
+    @Test
+    void orAfterTheLastRequestThatALedgerHasRecorded() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            long backupMs = orderAfterABackup(local);
+            assertThat(local.ok("requests --account 1")).anyMatch(row -> row.contains(",new,"));
+            local.ok("down");
+            new Disks(local, dir).erase("oms-1-a");
+            new Disks(local, dir).erase("matching-1-a");
+
+            assertThat(local.ok(restore() + " --accept-data-loss --bus-lost --generation 2"))
+                    .anyMatch(line -> line.contains("requests-1: the ledgers have recorded"));
+
+            assertThat(planOf(local).closedMs()).isGreaterThan(backupMs);
+        }
+    }
+
+    /** Returns the backup's time. A resting order is in no published stream. */
+    private long orderAfterABackup(TestCluster local) throws IOException {
+        UnpublishedResultsTest.fund(local);
+        local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+        try (Cluster cluster = local.open();
+                var trader = new TestTrader(cluster, cluster.tradeKey(1))) {
+            assertThat(trader.buy(1, 77, 3)).isEqualTo(Outcome.ACCEPTED);
+        }
+        return Backup.open(dir.resolve("backup")).manifest().timeMs();
     }
 
     private String restore() {

@@ -8,14 +8,22 @@ import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.operations.LoggedGroups;
+import io.kestrel.operations.RecordedRequests;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Member;
+import io.kestrel.protocol.Recorded;
+import io.kestrel.protocol.Streams;
 import io.kestrel.replication.log.ForeignDataException;
+import io.kestrel.requests.Reach;
+import io.kestrel.requests.RequestSource;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +50,8 @@ final class Inventory implements Closeable {
     private final Map<String, String> unread = new TreeMap<>();
     private final Map<String, Long> postedIds = new HashMap<>();
     private final Set<String> emptyLedgers = new TreeSet<>();
+    private final Map<String, Reach> recorded = new HashMap<>();
+    private final List<String> damage = new ArrayList<>();
     private final EvidenceFolder scratch;
 
     /** Takes in what other hosts have sent, and refuses at once if one has sent nothing. */
@@ -97,6 +107,29 @@ final class Inventory implements Closeable {
         lost.requireAmong(unread, REMEDY);
     }
 
+    /** Call it once order management has stopped. A copy that its ledger cannot read is damaged, and is reported as such. */
+    void readRecordsOfRequests() throws IOException {
+        var since = new Recorded.Point(backup.manifest().generation() * Epoch.FIRST_LIFE, 0);
+        for (int group = 1;
+                !Ledgers.all(cluster.config()).isEmpty()
+                        && group <= cluster.config().groups("oms");
+                group++) {
+            var record = new RecordedRequests(cluster, group);
+            Iterator<RequestSource> copies = record.copies().iterator();
+            for (NodeConfig ledger : record.possibleHolders()) {
+                RequestSource copy = copies.next();
+                try {
+                    if (!unread.containsKey(ledger.name())) {
+                        recorded.merge("oms-" + group, Reach.of(copy, since), Reach::orFurther);
+                    }
+                } catch (KestrelException e) {
+                    damage.add(
+                            ledger.name() + ": its " + Streams.requests(group) + " cannot be read: " + e.getMessage());
+                }
+            }
+        }
+    }
+
     List<Evidence> folders() {
         return List.copyOf(folders.values());
     }
@@ -110,7 +143,7 @@ final class Inventory implements Closeable {
                     cluster.config().members(group).stream().map(Member::name).toList();
             groups.put(group, new Verdict.Group(members, wiring.outputsOf(group)));
         }
-        return new Verdict(cluster.config().generation(), groups, folders(), publishedIds);
+        return new Verdict(cluster.config().generation(), groups, folders(), publishedIds, recorded);
     }
 
     /** A line for each place that has given less than it should, since an empty folder may be a disk that is not mounted. */
@@ -118,6 +151,7 @@ final class Inventory implements Closeable {
         return Stream.of(
                         unread.keySet().stream().map(node -> node + ": not read, as it is named lost"),
                         emptyLedgers.stream().map(ledger -> ledger + ": it has no database"),
+                        damage.stream(),
                         folders.values().stream()
                                 .filter(folder -> folder.generation() == 0
                                         || !folder.log().damage().isEmpty())

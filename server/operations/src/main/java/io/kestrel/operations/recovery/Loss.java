@@ -10,7 +10,9 @@ import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Trade;
+import io.kestrel.requests.Reach;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -149,6 +151,11 @@ final class Loss {
         if (!doubt.isEmpty()) {
             add(group + ": any orders, trades, transfers and revocations since " + backup.time()
                     + " that are not named here. Nothing proves that there are none, because " + doubt);
+            long recordedMs = verdict.recorded().getOrDefault(group, Reach.NONE).lastMs();
+            if (recordedMs > backup.manifest().timeMs()) {
+                add(Streams.requests(Streams.source(group)) + ": the ledgers have recorded requests and results up to "
+                        + Instant.ofEpochMilli(recordedMs) + "; kestrel requests lists them");
+            }
             addTimeOfLastTrade(Streams.source(group), tails);
         }
         List<Evidence> folders = verdict.of(group);

@@ -90,6 +90,7 @@ public final class Planner {
             GenerationSearch generations = new GenerationSearch(cluster, backup);
             new LastWord(cluster, busLost).publish();
             inventory.readLocalFolders();
+            inventory.readRecordsOfRequests();
             inventory.describeFlaws().forEach(report);
             generations.onFolders(inventory.folders());
             // The keeper has followed order management until now.

@@ -2,10 +2,13 @@ package io.kestrel.operations.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.KeyBans;
+import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.folder.StoppedFolder;
+import io.kestrel.requests.Reach;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +22,14 @@ import java.util.stream.Stream;
  * @param generation that of the cluster's file
  * @param groups those of order management and matching, by name
  * @param publishedIds by stream, the last ID that the backup, the bus or a ledger has
+ * @param recorded by order-management group, how far the ledgers' record of its requests goes
  */
-record Verdict(long generation, Map<String, Group> groups, List<Evidence> folders, Map<String, Long> publishedIds) {
+record Verdict(
+        long generation,
+        Map<String, Group> groups,
+        List<Evidence> folders,
+        Map<String, Long> publishedIds,
+        Map<String, Reach> recorded) {
     /** As the cluster's file has it. */
     record Group(List<String> members, List<String> outputs) {}
 
@@ -41,8 +50,13 @@ record Verdict(long generation, Map<String, Group> groups, List<Evidence> folder
         if (latest.isEmpty() || !areEnough(group, inFile.members) || (!logged.isEmpty() && !areEnough(group, logged))) {
             return "too few of its data folders are whole";
         }
-        return inFile.outputs.stream()
-                .filter(stream -> isSeenBeyond(stream, latest.get().lastId(stream)))
+        Stream<String> requests =
+                isRecordedBeyond(latest.get()) ? Stream.of(Streams.requests(Streams.source(group))) : Stream.empty();
+        return Stream.concat(
+                        inFile.outputs.stream()
+                                .filter(stream ->
+                                        isSeenBeyond(stream, latest.get().lastId(stream))),
+                        requests)
                 .map(stream -> "its data folders are old: " + stream + " went further than they do")
                 .findFirst()
                 .orElse("");
@@ -75,18 +89,16 @@ record Verdict(long generation, Map<String, Group> groups, List<Evidence> folder
 
     /**
      * The latest date of order management. It is taken from each group's latest log, since an earlier one may have a false date that an
-     * operator has corrected. Matching's stands in where order management may have gone further.
+     * operator has corrected. Matching's, and the record's, stand in where order management may have gone further.
      */
     long lastTimeMs() {
-        return Stream.concat(ofKind("oms"), isOmsProved() ? Stream.empty() : ofKind("matching"))
+        boolean proved = ofKind("oms").allMatch(group -> doubt(group).isEmpty());
+        long recordedMs = recorded.values().stream().mapToLong(Reach::lastMs).reduce(0, Math::max);
+        return Stream.concat(ofKind("oms"), proved ? Stream.empty() : ofKind("matching"))
                 .flatMap(group -> latest(group).stream())
                 .mapToLong(folder ->
                         Math.max(folder.log().timeMs(), folder.answers().closedMs()))
-                .reduce(0, Math::max);
-    }
-
-    boolean isOmsProved() {
-        return ofKind("oms").allMatch(group -> doubt(group).isEmpty());
+                .reduce(proved ? 0 : recordedMs, Math::max);
     }
 
     /** The group's folders that are not empty, the latest log first. */
@@ -126,6 +138,15 @@ record Verdict(long generation, Map<String, Group> groups, List<Evidence> folder
         return 2 * Collections.frequency(read, StoppedFolder.Standing.KEPT_PROMISES) > names.size()
                 || (read.size() == names.size()
                         && 2 * Collections.frequency(read, StoppedFolder.Standing.LOST_DATA) < names.size());
+    }
+
+    /** A forced admission may give the record's IDs out again, so they are compared only within a life. */
+    private boolean isRecordedBeyond(Evidence folder) {
+        long life =
+                new Epoch(folder.cluster(), folder.generation(), folder.log().lastTerm()).life();
+        Recorded.Point end = recorded.getOrDefault(folder.group(), Reach.NONE).end();
+        return new Recorded.Point(life, folder.lastId(Streams.requests(Streams.source(folder.group())))).isBefore(end)
+                && !Generations.isStart(end.id());
     }
 
     private boolean isSeenBeyond(String stream, long id) {

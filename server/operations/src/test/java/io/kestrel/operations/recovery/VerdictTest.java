@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
+import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.folder.StoppedFolder;
 import io.kestrel.replication.folder.StoppedFolder.Standing;
+import io.kestrel.requests.Reach;
 import io.kestrel.stream.Positions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +40,11 @@ class VerdictTest {
                     .mapToObj(folders::get)
                     .toList();
             return new Verdict(
-                    1, Map.of(OMS, new Verdict.Group(members, List.of(CHANGES))), read, Map.of(CHANGES, publishedId));
+                    1,
+                    Map.of(OMS, new Verdict.Group(members, List.of(CHANGES))),
+                    read,
+                    Map.of(CHANGES, publishedId),
+                    Map.of());
         }
 
         int all() {
@@ -112,6 +121,21 @@ class VerdictTest {
         List<Evidence> old = List.of(folder("a", List.of("a"), 1, 3, Standing.UNPROVED));
 
         assertThat(new World(List.of("a"), old, 5, 4).reading(1).doubt(OMS)).contains("changes-1 went further");
+    }
+
+    @Test
+    void orByTheRecordOfRequestsUnlessThatIsOfAnEarlierLife() {
+        Evidence forced = folder("a", List.of("a"), Eras.firstTerm(7), 3, Standing.UNPROVED);
+        Function<Long, Verdict> recordedInEra = era -> new Verdict(
+                1,
+                Map.of(OMS, new Verdict.Group(List.of("a"), List.of(CHANGES))),
+                List.of(forced),
+                Map.of(),
+                Map.of(OMS, new Reach(new Recorded.Point(Epoch.FIRST_LIFE + era, 9), timeOf(9))));
+
+        assertThat(recordedInEra.apply(7L).doubt(OMS)).contains("requests-1 went further");
+        assertThat(recordedInEra.apply(7L).lastTimeMs()).isEqualTo(timeOf(9));
+        assertThat(recordedInEra.apply(0L).end(OMS)).contains(forced);
     }
 
     @Test
