@@ -18,6 +18,10 @@ const ERRORS_BY_STATUS = {
 };
 const STATUSES = { pending: 'open', open: 'open', filled: 'closed', cancelled: 'canceled', refused: 'rejected' };
 const TIFS = { GTC: 'gtc', IOC: 'ioc', FOK: 'fok', PO: 'post' };
+/** By path, a field that the API's answer always has. */
+const ANSWER_FIELDS = { instruments: 'instruments', book: 'bids', balances: 'balances', order: 'status', orders: 'orders' };
+/** Parameters that CCXT itself uses. */
+const RETRY_PARAMS = ['maxRetriesOnFailure', 'maxRetriesOnFailureDelay'];
 
 /** new Kestrel({ apiKey: TRADE_KEY, urls: { api: 'http://127.0.0.1:7041/v1/' } }) */
 export default class Kestrel extends ccxt.Exchange {
@@ -58,19 +62,52 @@ export default class Kestrel extends ccxt.Exchange {
       : { url: this.urls.api + path, method, headers, body: this.json(params) };
   }
 
-  handleErrors(status, reason, url, method, headers, body, answer) {
-    if (answer?.code !== undefined) {
+  /** Anything but the API's answer to this very call is as a lost answer, so CCXT sends the call again. */
+  handleErrors(status, reason, url, method, headers, body, answer, requestHeaders, requestBody) {
+    const { pathname, searchParams } = new URL(url);
+    const isPost = method === 'POST';
+    const id = isPost ? JSON.parse(requestBody).client_order_id : searchParams.get('client_order_id');
+    const field = isPost ? id && 'client_order_id' : ANSWER_FIELDS[pathname.split('/').at(-1)];
+    const isApis = answer instanceof Object
+      && (status === 200 ? !field || field in answer : typeof answer.final === 'boolean' && 'code' in answer);
+    if (!isApis || (id && answer.client_order_id && answer.client_order_id.toLowerCase() !== id.toLowerCase())) {
+      const failure = new ccxt.ExchangeNotAvailable(`${this.id} ${url} gave ${status}, but not the API's answer to this call`);
+      throw Object.assign(failure, { final: false });
+    }
+    if (status !== 200) {
       const Failure = ERRORS[answer.code] ?? ERRORS_BY_STATUS[status] ?? ccxt.ExchangeError;
       throw Object.assign(new Failure(`${this.id} ${answer.code}: ${answer.error}`), { final: answer.final });
     }
   }
 
-  async fetchMarkets() {
-    const { instruments } = await this.request('instruments', 'public');
+  /** Returns the parameters, unless one is neither CCXT's own nor among those that are named. */
+  only(params, ...known) {
+    const unknown = Object.keys(params).filter((name) => ![...known, ...RETRY_PARAMS].includes(name));
+    if (unknown.length > 0) {
+      throw new ccxt.NotSupported(`${this.id} does not take ${unknown.join(', ')} here`);
+    }
+    return params;
+  }
+
+  /** The one ID that was given, under however many names. */
+  oneId(...ids) {
+    const [id, ...others] = new Set(ids.filter(Boolean));
+    if (others.length > 0) {
+      throw new ccxt.BadRequest(`${this.id} was given several IDs for one order`);
+    }
+    return id;
+  }
+
+  /** A pair with several books has no symbol such as ETH/USD. Each of them goes by the venue's own. */
+  async fetchMarkets(params = {}) {
+    const { instruments } = await this.request('instruments', 'public', 'GET', this.only(params));
+    const listings = instruments.filter((listed) => !listed.retired);
+    const pairOf = (listed) => `${listed.base}/${listed.quote}`;
+    const isAlone = (listed) => listings.every((other) => other === listed || pairOf(other) !== pairOf(listed));
     const limit = (text) => this.parseNumber(text) || undefined;
-    return instruments.filter((listed) => !listed.retired).map((listed) => this.safeMarketStructure({
+    return listings.map((listed) => this.safeMarketStructure({
       id: listed.symbol,
-      symbol: `${listed.base}/${listed.quote}`,
+      symbol: isAlone(listed) ? pairOf(listed) : listed.symbol,
       base: listed.base,
       quote: listed.quote,
       baseId: listed.base,
@@ -80,6 +117,7 @@ export default class Kestrel extends ccxt.Exchange {
       active: listed.state === 'open',
       maker: Number(listed.maker_bps) / 10_000,
       taker: Number(listed.taker_bps) / 10_000,
+      feeSide: 'get',
       precision: { price: this.parseNumber(listed.tick), amount: this.parseNumber(listed.lot) },
       limits: {
         amount: { min: limit(listed.min_quantity), max: limit(listed.max_quantity) },
@@ -89,14 +127,15 @@ export default class Kestrel extends ccxt.Exchange {
     }));
   }
 
-  async fetchOrderBook(symbol, limit = 20) {
+  async fetchOrderBook(symbol, limit = 20, params = {}) {
     await this.loadMarkets();
-    const book = await this.request('book', 'public', 'GET', { symbol: this.marketId(symbol), depth: limit });
+    const query = { ...this.only(params), symbol: this.marketId(symbol), depth: limit };
+    const book = await this.request('book', 'public', 'GET', query);
     return this.parseOrderBook(book, symbol, this.safeInteger(book, 'time'), 'bids', 'asks', 'price', 'quantity');
   }
 
-  async fetchBalance() {
-    const info = await this.request('balances', 'private');
+  async fetchBalance(params = {}) {
+    const info = await this.request('balances', 'private', 'GET', this.only(params));
     const held = info.balances.map(({ asset, available, frozen }) => [asset, { free: available, used: frozen }]);
     return this.safeBalance({ ...Object.fromEntries(held), info });
   }
@@ -105,7 +144,7 @@ export default class Kestrel extends ccxt.Exchange {
   async createOrder(symbol, type, side, amount, price, params = {}) {
     const {
       client_order_id,
-      clientOrderId = client_order_id,
+      clientOrderId,
       postOnly,
       timeInForce = postOnly ? 'PO' : 'GTC',
       ...others
@@ -121,41 +160,54 @@ export default class Kestrel extends ccxt.Exchange {
       quantity: this.amountToPrecision(symbol, amount),
       tif: TIFS[postOnly ? 'PO' : timeInForce],
     };
-    return this.parseOrder({ ...terms, ...(await this.submit('orders', { ...terms, ...others }, clientOrderId)) });
+    const sent = { ...terms, ...others };
+    return this.parseOrder({ ...sent, ...(await this.submit('orders', sent, this.oneId(clientOrderId, client_order_id))) });
+  }
+
+  /** CCXT's own would cancel the order and place all of it anew, whatever had filled. */
+  async editOrder() {
+    throw new ccxt.NotSupported(`${this.id} has no editOrder`);
   }
 
   /** The order may still fill first, so only fetchOrder gives its status. */
-  async cancelOrder(id) {
-    return this.safeOrder({ id, clientOrderId: id, info: await this.submit('cancel', { target: id }) });
+  async cancelOrder(id, symbol, { clientOrderId, ...params } = {}) {
+    const target = this.oneId(id, clientOrderId);
+    const info = await this.submit('cancel', { ...this.only(params, 'valid_ms'), target });
+    return this.safeOrder({ id: target, clientOrderId: target, info });
   }
 
-  async cancelAllOrders(symbol) {
+  async cancelAllOrders(symbol, params = {}) {
     await this.loadMarkets();
     const terms = symbol === undefined ? {} : { symbol: this.marketId(symbol) };
-    return [this.safeOrder({ info: await this.submit('cancel-all', terms) })];
+    return [this.safeOrder({ info: await this.submit('cancel-all', { ...this.only(params, 'valid_ms'), ...terms }) })];
   }
 
-  async fetchOrder(id) {
+  async fetchOrder(id, symbol, { clientOrderId, ...params } = {}) {
     await this.loadMarkets();
-    let found = await this.request('order', 'private', 'GET', { client_order_id: id });
+    const query = { ...this.only(params), client_order_id: this.oneId(id, clientOrderId) };
+    let found = await this.request('order', 'private', 'GET', query);
     while (found.status === 'searching') {
-      found = await this.request('order', 'private', 'GET', { client_order_id: id, after: found.next });
+      found = await this.request('order', 'private', 'GET', { ...query, after: found.next });
     }
     return this.parseOrder(found);
   }
 
-  async fetchOpenOrders(symbol) {
+  async fetchOpenOrders(symbol, since, limit, params = {}) {
+    if (since !== undefined) {
+      throw new ccxt.NotSupported(`${this.id} lists open orders without their times, so it takes no since`);
+    }
     await this.loadMarkets();
+    const wanted = symbol && this.symbol(symbol);
     const orders = [];
     for (let page = { next: '0', more: true }; page.more; ) {
-      page = await this.request('orders', 'private', 'GET', { after: page.next });
+      page = await this.request('orders', 'private', 'GET', { ...this.only(params), after: page.next });
       orders.push(...page.orders.map((order) => this.parseOrder({ ...order, status: 'open' })));
     }
-    return this.filterBySymbol(orders, symbol && this.symbol(symbol));
+    return this.filterBySymbol(orders, wanted).slice(0, limit);
   }
 
   parseOrder(order) {
-    return this.safeOrder({
+    const parsed = this.safeOrder({
       id: order.client_order_id,
       clientOrderId: order.client_order_id,
       symbol: this.safeSymbol(order.symbol),
@@ -172,12 +224,17 @@ export default class Kestrel extends ccxt.Exchange {
       fees: order.fees?.map(({ asset, amount }) => ({ currency: asset, cost: amount })),
       info: order,
     });
+    // A list does not say what the fills cost, and CCXT would take them to be at the limit.
+    return order.value === undefined && parsed.filled > 0 ? { ...parsed, cost: undefined, average: undefined } : parsed;
   }
 
   /** Unless an error is `final`, the request may have taken effect: look it up by the error's `clientOrderId`. */
-  async submit(path, terms, clientOrderId = newId()) {
+  async submit(path, terms, given) {
+    let clientOrderId = given;
+    // An ID's date starts its deadline, so it is made after CCXT's throttle. Without msecs, uuid keeps the latest date that it has seen.
+    const whenSent = { toJSON: () => (clientOrderId ??= newId({ msecs: Date.now() })) };
     try {
-      return await this.request(path, 'private', 'POST', { ...terms, client_order_id: clientOrderId });
+      return await this.request(path, 'private', 'POST', { ...terms, client_order_id: whenSent });
     } catch (error) {
       throw Object.assign(error, { clientOrderId });
     }

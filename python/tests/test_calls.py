@@ -1,19 +1,20 @@
 """What the client sends and repeats, against servers that answer from a script."""
 
 import json
+import os
 import pickle
 import threading
 import time
 import unittest
 from decimal import Decimal
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 from itertools import islice
 
-from kestrel_client import Consumer, KestrelError, RefusedError, Trader, new_id
+from kestrel_client import Consumer, KestrelError, Page, RefusedError, Trader, new_id
 
 Answer = tuple[int, object]
 LOST: Answer = (0, None)
-DONE: Answer = (200, {})
+DONE: Answer = (200, "the request's own ID")
 
 
 def failure(status: int, code: str, *, final: bool = False) -> Answer:
@@ -29,6 +30,8 @@ class CallsTest(unittest.TestCase):
             def do_POST(self) -> None:
                 status, answer = script[min(len(calls), len(script) - 1)]
                 calls.append(self.rfile.read(int(self.headers.get("Content-Length", 0))).decode() or self.path)
+                if (status, answer) == DONE:
+                    answer = {"client_order_id": json.loads(calls[-1])["client_order_id"]}
                 if status:
                     self.send_response_only(status)
                     self.end_headers()
@@ -76,6 +79,62 @@ class CallsTest(unittest.TestCase):
         self.assertNotIsInstance(raised.exception, RefusedError)
         self.assertEqual(json.loads(calls[0])["client_order_id"], str(raised.exception.client_order_id))
 
+    def test_only_the_answer_to_this_request_counts(self) -> None:
+        other = {"client_order_id": str(new_id())}
+        strays: list[Answer] = [
+            (200, "a proxy's page"),
+            (200, {"ok": True}),
+            (200, other),
+            (409, {"error": "the cause", "code": "insufficient_funds", "final": True, **other}),
+        ]
+        for stray in strays:
+            with self.subTest(stray):
+                url, calls = self.serve(stray, DONE)
+                Trader(url, "key").cancel_all()
+                self.assertEqual(calls, [calls[0]] * 2)
+
+                with self.assertRaises(KestrelError) as raised:
+                    Trader(self.serve(stray)[0], "key", patience=0).cancel_all()
+                self.assertNotIsInstance(raised.exception, RefusedError)
+                self.assertIsNotNone(raised.exception.client_order_id)
+
+    def test_no_other_call_takes_a_proxys_page_for_an_answer(self) -> None:
+        url, _ = self.serve((200, {"ok": True}))
+        trader, consumer = Trader(url, "key", patience=0), Consumer(url, "key", patience=0)
+
+        self.assertRaises(KestrelError, trader.balances)
+        self.assertRaises(KestrelError, trader.order, new_id())
+        self.assertRaises(KestrelError, next, trader.open_orders())
+        self.assertRaises(KestrelError, consumer.streams)
+        self.assertRaises(KestrelError, next, consumer.trades())
+        self.assertRaises(KestrelError, consumer.commit, Page([], "a"))
+
+    def test_a_forked_process_has_connections_of_its_own(self) -> None:
+        ports: list[int] = []
+
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_GET(self) -> None:
+                ports.append(self.client_address[1])
+                self.wfile.write(b'HTTP/1.1 200 OK\r\nContent-Length: 15\r\n\r\n{"balances":[]}')
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        with Trader(f"http://127.0.0.1:{server.server_port}", "key") as trader:
+            trader.balances()
+            if (child := os.fork()) == 0:
+                try:
+                    trader.balances()
+                finally:
+                    os._exit(0)
+            os.waitpid(child, 0)
+            trader.balances()
+
+        self.assertEqual([port == ports[0] for port in ports], [True, False, True])
+
     def test_a_burst_of_ids_is_not_dated_ahead(self) -> None:
         first_ms = time.time_ns() // 1_000_000
         ids = {new_id() for _ in range(10_000)}
@@ -97,7 +156,7 @@ class CallsTest(unittest.TestCase):
     def test_a_lookup_follows_a_search(self) -> None:
         order = new_id()
         found = {"client_order_id": str(order), "status": "filled", "filled": "2.50"}
-        url, calls = self.serve((200, {"status": "searching", "next": "17"}), (200, found))
+        url, calls = self.serve((200, {**found, "status": "searching", "next": "17"}), (200, found))
 
         self.assertEqual(Trader(url, "key").order(order).filled, Decimal("2.50"))
         self.assertEqual(calls[1], f"/v1/order?client_order_id={order}&after=17")

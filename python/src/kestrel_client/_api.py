@@ -1,7 +1,9 @@
 """Calls to a venue's API nodes, repeated until one gives an answer."""
 
+import os
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
+from functools import partial
 from typing import Self, TypeVar
 from uuid import UUID
 
@@ -41,8 +43,12 @@ class _Failure(msgspec.Struct):
     final: bool
 
 
+class _Named(msgspec.Struct):
+    client_order_id: str | None = None
+
+
 class Client:
-    """One key's connections. Any thread may use them."""
+    """One key's connections. Any thread may use them, and a forked process gets its own."""
 
     def __init__(
         self, urls: str | Sequence[str], key: str, *, ca_file: str | None = None, patience: float = 60
@@ -53,15 +59,17 @@ class Client:
             raise ValueError(f"give one or more URLs such as http://127.0.0.1:7041/v1/, not {urls!r}")
         self._turn = 0
         self._patience = patience
-        self._pool = urllib3.PoolManager(
+        self._new_pool = partial(
+            urllib3.PoolManager,
             headers={"Authorization": f"Bearer {key.strip()}", "Content-Type": "application/json"},
             ca_certs=ca_file,
             retries=False,
             maxsize=4,
         )
+        self._pid_and_pool = os.getpid(), self._new_pool()
 
     def close(self) -> None:
-        self._pool.clear()
+        self._pool().clear()
 
     def __enter__(self) -> Self:
         return self
@@ -77,28 +85,32 @@ class Client:
             stop=tenacity.stop_after_delay(self._patience),
             reraise=True,
         )
-        body = retrying(self._attempt, method, path, given, wait)
-        # Numbers that may pass 2^53 come as strings.
-        return msgspec.json.decode(body, type=answer, strict=False)
+        answered: T = retrying(self._attempt, method, path, given, answer, wait)
+        return answered
 
-    def _attempt(self, method: str, path: str, fields: Mapping[str, object], wait: float) -> bytes:
+    def _pool(self) -> urllib3.PoolManager:
+        if self._pid_and_pool[0] != os.getpid():
+            self._pid_and_pool = os.getpid(), self._new_pool()
+        return self._pid_and_pool[1]
+
+    def _attempt(self, method: str, path: str, fields: Mapping[str, object], answer: type[T], wait: float) -> T:
         turn = self._turn
         url = f"{self._urls[turn]}/v1/{path}"
         timeout = urllib3.Timeout(connect=_CONNECT_SECONDS, read=wait + _ANSWER_SECONDS)
         try:
             if method == "GET":
                 query = {name: str(value) for name, value in fields.items()}
-                response = self._pool.request(method, url, fields=query, timeout=timeout)
+                response = self._pool().request(method, url, fields=query, timeout=timeout)
             else:
-                response = self._pool.request(method, url, body=msgspec.json.encode(fields), timeout=timeout)
+                response = self._pool().request(method, url, body=msgspec.json.encode(fields), timeout=timeout)
+            return _answer_in(url, response, answer, fields.get("client_order_id"))
         except urllib3.exceptions.HTTPError as cause:
             self._turn = (turn + 1) % len(self._urls)
             raise KestrelError(f"{url}: {cause}", 0, "unreachable") from cause
-        if response.status == 200:
-            return response.data
-        if response.status >= 500:
-            self._turn = (turn + 1) % len(self._urls)
-        raise _error_of(url, response)
+        except KestrelError as error:
+            if error.status == 0 or error.status >= 500:
+                self._turn = (turn + 1) % len(self._urls)
+            raise
 
 
 def exact(name: str, value: Decimal | int | str | None) -> str | None:
@@ -108,12 +120,21 @@ def exact(name: str, value: Decimal | int | str | None) -> str | None:
     return format(value, "f") if isinstance(value, Decimal) else None if value is None else str(value)
 
 
-def _error_of(url: str, response: urllib3.BaseHTTPResponse) -> KestrelError:
+def _answer_in(url: str, response: urllib3.BaseHTTPResponse, answer: type[T], own_id: object) -> T:
+    """Only an API's answer to this very call counts. A proxy's page with status 200 is as no answer."""
     try:
+        named = own_id and msgspec.json.decode(response.data, type=_Named).client_order_id
+        if named and str(named).lower() != str(own_id).lower():
+            raise KestrelError(f"{url} gave the answer to another request, {named}", 0, "unreachable")
+        if response.status == 200:
+            # Numbers that may pass 2^53 come as strings.
+            return msgspec.json.decode(response.data, type=answer, strict=False)
         failure = msgspec.json.decode(response.data, type=_Failure)
-    except msgspec.DecodeError:
-        return KestrelError(f"{url} gave {response.status}, but not as an API does", response.status, "unreachable")
-    return (RefusedError if failure.final else KestrelError)(failure.error, response.status, failure.code)
+    except (msgspec.DecodeError, UnicodeDecodeError) as cause:
+        status = 0 if response.status == 200 else response.status
+        message = f"{url} gave {response.status}, but not as an API does: {cause}"
+        raise KestrelError(message, status, "unreachable") from cause
+    raise (RefusedError if failure.final else KestrelError)(failure.error, response.status, failure.code)
 
 
 def _is_passing(error: BaseException) -> bool:

@@ -71,6 +71,10 @@ class Stream(msgspec.Struct, frozen=True):
     """None unless this consumer is registered on it."""
 
 
+class _Commit(msgspec.Struct):
+    committed_id: int
+
+
 class _Streams(msgspec.Struct):
     streams: list[Stream]
 
@@ -96,7 +100,7 @@ class Consumer(Client):
 
     def commit(self, page: Page[M]) -> None:
         """Lets the venue delete this page and all before it. Call it once their effects are durable."""
-        self._call("POST", "commit", {"next": page.next}, object)
+        self._call("POST", "commit", {"next": page.next}, _Commit)
 
     def streams(self) -> list[Stream]:
         return self._call("GET", "streams", {}, _Streams).streams

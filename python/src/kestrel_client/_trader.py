@@ -57,6 +57,17 @@ class Balance(msgspec.Struct, frozen=True):
     frozen: Decimal
 
 
+class _Committed(msgspec.Struct):
+    client_order_id: UUID
+
+
+class _Lookup(Order, frozen=True):
+    """An order, or a search that has yet to find it."""
+
+    status: Literal["pending", "open", "filled", "cancelled", "refused", "searching"]  # type: ignore[assignment]
+    next: str | None = None
+
+
 class _Balances(msgspec.Struct):
     balances: list[Balance]
 
@@ -143,10 +154,10 @@ class Trader(Client):
         """Finds an order, open or long closed."""
         after = None
         while True:
-            found = self._call("GET", "order", {"client_order_id": client_order_id, "after": after}, dict[str, object])
-            if found["status"] != "searching":
-                return msgspec.convert(found, Order, strict=False)
-            after = found["next"]
+            found = self._call("GET", "order", {"client_order_id": client_order_id, "after": after}, _Lookup)
+            if found.status != "searching":
+                return msgspec.convert(found, Order, from_attributes=True)
+            after = found.next
 
     def open_orders(self) -> Iterator[OpenOrder]:
         page = _OpenOrders([], "0", more=True)
@@ -160,7 +171,7 @@ class Trader(Client):
     def _request(self, path: str, terms: Mapping[str, object], given: UUID | None) -> UUID:
         request = given or new_id()
         try:
-            self._call("POST", path, {**terms, "client_order_id": str(request)}, object)
+            self._call("POST", path, {**terms, "client_order_id": str(request)}, _Committed)
         except KestrelError as error:
             error.client_order_id = request
             raise

@@ -54,20 +54,94 @@ class CcxtTest {
             await failure(venue.createOrder('ETH/USD', 'market', 'buy', 1));
             """;
 
+    /** Against a server of its own, which plays a proxy and a venue with two books on one pair. */
+    private static final String STRICT = """
+            import Kestrel from './kestrel.mjs';
+            import { createServer } from 'node:http';
+            import { json } from 'node:stream/consumers';
+
+            const book = (symbol, base) => ({ symbol, base, quote: 'USD', tick: '1', lot: '1', maker_bps: '0', taker_bps: '20' });
+            const open = (id) => ({ client_order_id: id, symbol: 'BTC-USD', side: 'buy', price: '110', open: '1', filled: '1' });
+            const pages = {
+              instruments: { instruments: [book('ETH-USD', 'ETH'), book('ETH-USD-BLOCK', 'ETH'), book('BTC-USD', 'BTC')] },
+              orders: { orders: [open('a'), open('b')], more: false },
+            };
+            const strays = [];
+            const posts = [];
+            const server = createServer(async (request, response) => {
+              const sent = request.method === 'POST' && await json(request);
+              if (sent) posts.push(sent);
+              const [status, body] = strays.shift() ?? [200, sent || pages[request.url.split(/[/?]/)[2]]];
+              response.writeHead(status, { Connection: 'close' }).end(typeof body === 'string' ? body : JSON.stringify(body));
+            });
+            await new Promise((listening) => server.listen(0, '127.0.0.1', listening));
+            const venue = new Kestrel({ apiKey: 'key', urls: { api: `http://127.0.0.1:${server.address().port}/v1/` } });
+            const failure = (call) => call.then(() => console.log('done'), (error) => console.log(error.constructor.name));
+            const dateOf = (sent) => parseInt(sent.client_order_id.replace('-', '').slice(0, 12), 16);
+
+            strays.push([200, { ok: true }]);
+            console.log(Object.keys(await venue.loadMarkets()).sort().join());
+            strays.push([524, '<html>'], [200, '<html>'], [200, {}], [404, { code: 'not_found' }], [200, { client_order_id: 'other' }],
+              [409, { code: 'not_open', final: true, client_order_id: 'other' }]);
+            await venue.cancelOrderWithClientOrderId('a');
+            console.log(posts.length, new Set(posts.map((sent) => sent.client_order_id)).size, posts[0].target);
+
+            posts.length = 0;
+            await failure(venue.createOrder('ETH/USD', 'limit', 'buy', 1, 1));
+            await failure(venue.cancelAllOrders('BTC/USD', { trigger: true }));
+            await failure(venue.cancelOrder('a', undefined, { clientOrderId: 'b' }));
+            await failure(venue.editOrder('a', 'BTC/USD', 'limit', 'buy', 1, 1));
+            await failure(venue.fetchOpenOrders('BTC/USD', 1));
+            await failure(venue.fetchBalance({ type: 'margin' }));
+            await venue.createOrder('ETH-USD', 'limit', 'buy', 1, 1);
+            console.log(posts.map((sent) => sent.symbol).join());
+            console.log((await venue.fetchOpenOrders('BTC/USD', undefined, 1)).map((order) => `${order.id} ${order.cost}`).join());
+            console.log(venue.calculateFee('BTC/USD', 'limit', 'buy', 2000, 3000).currency);
+
+            const trueNow = Date.now;
+            venue.enableRateLimit = false;
+            Date.now = () => trueNow() + 600_000;
+            await venue.cancelAllOrders();
+            Date.now = trueNow;
+            await venue.cancelAllOrders();
+            console.log(dateOf(posts.at(-1)) <= Date.now());
+            venue.enableRateLimit = true;
+            venue.throttle = async () => { Date.now = () => trueNow() + 600_000; };
+            await venue.cancelAllOrders();
+            console.log(dateOf(posts.at(-1)) > trueNow());
+            server.close();
+            """;
+
     @TempDir
     Path dir;
 
     @Test
     @Timeout(600)
+    void itTakesOnlyTheVenuesOwnAnswersAndGuessesNothing() throws IOException {
+        Path program = Files.writeString(installed().resolve("strict.mjs"), STRICT);
+
+        assertThat(node("unused", program))
+                .containsExactly(
+                        "BTC/USD,ETH-USD,ETH-USD-BLOCK",
+                        "7 1 a",
+                        "BadSymbol",
+                        "NotSupported",
+                        "BadRequest",
+                        "NotSupported",
+                        "NotSupported",
+                        "NotSupported",
+                        "ETH-USD",
+                        "a undefined",
+                        "BTC",
+                        "true",
+                        "true");
+    }
+
+    @Test
+    @Timeout(600)
     void stockCcxtPlacesAndCancels() throws IOException {
-        String npm = Programs.find("npm").toString();
-        Path example = Files.createDirectory(dir.resolve("example"));
-        for (String file : List.of("package.json", "package-lock.json", "kestrel.mjs", "trade.mjs")) {
-            Files.copy(Checkout.file("examples/ccxt/" + file), example.resolve(file));
-        }
+        Path example = installed();
         Files.writeString(example.resolve("lossy.mjs"), LOSSY);
-        Run.of(List.of(npm, "ci", "--ignore-scripts", "--no-audit", "--prefix", example.toString()))
-                .lines();
         try (var test = new TestCluster(dir.resolve("cluster"));
                 Cluster cluster = test.up("--replicas 1").open();
                 var seller = new TestTrader(cluster, cluster.tradeKey(2))) {
@@ -97,6 +171,17 @@ class CcxtTest {
                             "BadRequest true",
                             "NotSupported undefined");
         }
+    }
+
+    private Path installed() throws IOException {
+        String npm = Programs.find("npm").toString();
+        Path example = Files.createDirectory(dir.resolve("example"));
+        for (String file : List.of("package.json", "package-lock.json", "kestrel.mjs", "trade.mjs")) {
+            Files.copy(Checkout.file("examples/ccxt/" + file), example.resolve(file));
+        }
+        Run.of(List.of(npm, "ci", "--ignore-scripts", "--no-audit", "--prefix", example.toString()))
+                .lines();
+        return example;
     }
 
     private static List<String> node(String key, Path script, String... arguments) {
