@@ -1,6 +1,7 @@
 package io.kestrel.requests;
 
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.Recorded.Point;
 import io.kestrel.requests.parquet.Column;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -21,24 +23,56 @@ public record AccountRecord(RequestRecord record, int account) {
 
     private static final int SCAN_ROWS = 1_024;
 
-    /** Where a page of closed orders starts: after so many of the account's rows in the part that follows a point. */
-    public record Cursor(long fromMs, Point after, int rows) {
+    /**
+     * Where a page of closed orders starts: after so many of the account's rows in the part that follows a point.
+     *
+     * @param listed by matching group, the result of the last closing so far. A promotion settles again what the lost site had settled
+     *     after the kept moment, and only this shows which of those closings the reader has had
+     */
+    public record Cursor(long fromMs, Point after, int rows, Map<Integer, Long> listed) {
+        private static final int PLACE_NUMBERS = 4;
+
         public static Cursor from(long timeMs) {
-            return new Cursor(timeMs, Point.START, 0);
+            return new Cursor(timeMs, Point.START, 0, Map.of());
         }
 
         public static Cursor parse(String text) {
-            if (!text.matches("([0-9]{1,18}-){3}[0-9]{1,9}")) {
+            if (!text.matches("([0-9]{1,18}-){3}[0-9]{1,9}(-[0-9]{1,3}-[0-9]{1,18}){0,255}")) {
                 throw new IllegalArgumentException("'after' must be the 'next' of an earlier page");
             }
             long[] said =
                     Stream.of(text.split("-", -1)).mapToLong(Long::parseLong).toArray();
-            return new Cursor(said[0], new Point(said[1], said[2]), (int) said[3]);
+            Map<Integer, Long> listed = new TreeMap<>();
+            for (int at = PLACE_NUMBERS; at < said.length; at += 2) {
+                listed.put((int) said[at], said[at + 1]);
+            }
+            return new Cursor(said[0], new Point(said[1], said[2]), (int) said[3], listed);
+        }
+
+        private Cursor at(Stretch stretch, int rowsBefore) {
+            return new Cursor(fromMs, stretch.start(), rowsBefore, listed);
+        }
+
+        private boolean hasPassed(long[] closing) {
+            return Results.RESULT_ID.of(closing) <= listed.getOrDefault(groupOf(closing), 0L);
+        }
+
+        private Cursor having(long[] closing) {
+            Map<Integer, Long> more = new TreeMap<>(listed);
+            more.put(groupOf(closing), Results.RESULT_ID.of(closing));
+            return new Cursor(fromMs, after, rows, more);
+        }
+
+        private static int groupOf(long[] row) {
+            return (int) Results.MATCHING_GROUP.of(row);
         }
 
         @Override
         public String toString() {
-            return fromMs + "-" + after.life() + "-" + after.id() + "-" + rows;
+            var text = new StringBuilder(fromMs + "-" + after.life() + "-" + after.id() + "-" + rows);
+            listed.forEach((group, resultId) ->
+                    text.append('-').append(group).append('-').append(resultId));
+            return text.toString();
         }
     }
 
@@ -99,7 +133,8 @@ public record AccountRecord(RequestRecord record, int account) {
                 + chain.stretches.get(at).start().id() + "; ask for a wider range");
     }
 
-    public Page closedOrders(Cursor from, int limit) {
+    /** {@code lost} are the results that recoveries have undone. Their rows stay in the record, but closed nothing. */
+    public Page closedOrders(Cursor from, int limit, List<OmsReply.LostResults> lost) {
         List<Closed> closed = new ArrayList<>();
         var marketBuys = new MarketBuys(record, account);
         Cursor next = from;
@@ -109,25 +144,34 @@ public record AccountRecord(RequestRecord record, int account) {
         for (Stretch stretch : chain.stretches) {
             int skip = stretch.start().equals(from.after) ? from.rows : 0;
             for (boolean more = stretch.mayHaveRows(from.fromMs, Long.MAX_VALUE); more; ) {
-                next = new Cursor(from.fromMs, stretch.start(), skip);
+                next = next.at(stretch, skip);
                 if (scans++ == SCANS_A_PAGE) {
                     return new Page(closed, next, true);
                 }
                 List<long[]> rows = resultsOf(stretch, skip);
                 for (long[] row : rows) {
-                    if (Results.closes(row) && Results.TIME.of(row) >= from.fromMs) {
+                    if (Results.closes(row)
+                            && Results.TIME.of(row) >= from.fromMs
+                            && !Results.isAmong(row, lost)
+                            && !(next.hasPassed(row) && isInterim(chain, stretch))) {
                         if (closed.size() == limit) {
                             return new Page(closed, next, true);
                         }
                         closed.add(new Closed(
                                 row, MarketBuys.isOne(row) ? marketBuys.of(row, stretch) : Optional.empty()));
+                        // One result can close two of an account's orders.
+                        next = isInterim(chain, stretch) ? next : next.having(row);
                     }
-                    next = new Cursor(from.fromMs, stretch.start(), ++skip);
+                    next = next.at(stretch, ++skip);
                 }
                 more = rows.size() >= SCAN_ROWS;
             }
         }
         return new Page(closed, next, false);
+    }
+
+    private static boolean isInterim(Chain chain, Stretch stretch) {
+        return chain.summary(stretch.first()).isInterim();
     }
 
     private List<long[]> resultsOf(Stretch stretch, int skip) {
@@ -150,11 +194,24 @@ public record AccountRecord(RequestRecord record, int account) {
         private final Iterator<Stretch> unread;
 
         Acceptances(Chain chain, int first) {
-            int generation = Generations.of(chain.stretches.get(first).start().id());
+            // After a restore, a request's number may be another's. A promotion's interim life has no requests of its
+            // own.
+            int[] generation = {
+                Generations.of(chain.stretches.get(first).start().id())
+            };
             unread = chain.stretches.subList(first, chain.stretches.size()).stream()
-                    // After a restore, a request's number may be another's.
-                    .takeWhile(stretch -> Generations.of(stretch.start().id()) == generation)
+                    .takeWhile(stretch -> {
+                        int own = Generations.of(stretch.start().id());
+                        if (own != generation[0] && isInterimAfter(chain.summary(stretch.first()), generation[0])) {
+                            generation[0] = own;
+                        }
+                        return own == generation[0];
+                    })
                     .iterator();
+        }
+
+        private static boolean isInterimAfter(Summary part, int generation) {
+            return part.isInterim() && Generations.of(part.goesOnFrom().id()) == generation;
         }
 
         void complete(long[] request) {

@@ -102,10 +102,7 @@ public record OrderSearch(RequestRecord record, RequestName name, List<OmsReply.
     }
 
     private boolean isItsLastResult(long[] row) {
-        return name.id().equals(Results.idOf(row))
-                && lost.stream()
-                        .noneMatch(range ->
-                                range.include((int) Results.MATCHING_GROUP.of(row), Results.RESULT_ID.of(row)));
+        return name.id().equals(Results.idOf(row)) && !Results.isAmong(row, lost);
     }
 
     private static Closed closed(long[] request, long[] last) {

@@ -133,15 +133,34 @@ public final class Recorder implements Closeable {
         }
     }
 
+    /** For such a caller: unless it is there already, the stream goes on after a position, with the cut of a new life. */
+    public void jump(Position to) throws IOException {
+        try {
+            load();
+            if (last.id() < to.id()) {
+                seal();
+                moveTo(life, to);
+            }
+        } catch (IOException e) {
+            forget();
+            throw e;
+        }
+    }
+
     /** Takes all that another copy has and this one lacks. If some part cannot be had, it takes the others and then throws. */
     void copyFrom(RequestSource other) throws IOException {
         load();
         KestrelException failure = null;
         Question.Parts first = RequestRecord.page(other, Point.START, 0);
+        var promoted = new OldPromotions(shelf);
         for (Point end : first.lifeEnds()) {
-            shelf.lifeEnds.extendTo(end);
+            if (promoted.allows(end)) {
+                shelf.lifeEnds.extendTo(end);
+            }
         }
-        for (Part part : RequestRecord.pagesFrom(other, first).toList()) {
+        for (Part part : RequestRecord.pagesFrom(other, first)
+                .filter(part -> promoted.allows(part.end()))
+                .toList()) {
             try {
                 copy(other, part);
             } catch (KestrelException e) {

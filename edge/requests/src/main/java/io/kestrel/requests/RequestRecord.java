@@ -182,7 +182,9 @@ public final class RequestRecord {
                 List<Stretch> life = all.subList(first, at);
                 boolean isPast = life.stream()
                         .anyMatch(one -> one.lastMs() > toMs && one.last().sealed());
-                if (!isPast || !hasResultsThrough(chain, life, toMs, matchingGroups)) {
+                // A promotion begins two lives, and loses nothing between them.
+                if ((!isPast || !hasResultsThrough(chain, life, toMs, matchingGroups))
+                        && !chain.summary(life.get(0).first()).isInterim()) {
                     lossesMs.add(chain.latestBefore(at));
                 }
                 if (isPast) {

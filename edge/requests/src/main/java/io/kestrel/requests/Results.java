@@ -5,6 +5,7 @@ import static io.kestrel.requests.parquet.Column.Form.RISING;
 
 import io.kestrel.protocol.CancelReason;
 import io.kestrel.protocol.EveryField;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.shared.RequestId;
 import io.kestrel.requests.parquet.Column;
@@ -65,6 +66,10 @@ public final class Results {
     /** Whether it is an order's last. */
     static boolean closes(long[] row) {
         return RESULT_ID.isIn(row) && QUANTITY.isIn(row) && !OPEN.isIn(row);
+    }
+
+    static boolean isAmong(long[] row, List<OmsReply.LostResults> lost) {
+        return lost.stream().anyMatch(range -> range.include((int) MATCHING_GROUP.of(row), RESULT_ID.of(row)));
     }
 
     @EveryField(of = OrderEvent.class)

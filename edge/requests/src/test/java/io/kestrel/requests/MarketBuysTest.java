@@ -45,7 +45,7 @@ final class MarketBuysTest {
 
         RequestRecord record = new TestCopy(venue, folder, 1).catchUp().record();
         List<AccountRecord.Closed> closed = new AccountRecord(record, BUYER)
-                .closedOrders(AccountRecord.Cursor.from(fromMs), 10)
+                .closedOrders(AccountRecord.Cursor.from(fromMs), 10, List.of())
                 .orders();
 
         assertThat(closed)

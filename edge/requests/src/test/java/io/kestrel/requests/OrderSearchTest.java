@@ -129,7 +129,7 @@ final class OrderSearchTest {
                 .map(ClosedOrder::isFilled)
                 .containsExactly(false, true);
         assertThat(new AccountRecord(record, ACCOUNT)
-                        .closedOrders(AccountRecord.Cursor.from(venue.timeMs - 1_000), 10)
+                        .closedOrders(AccountRecord.Cursor.from(venue.timeMs - 1_000), 10, List.of())
                         .orders())
                 .map(order -> order.marketBuy().orElseThrow().sizedBy().orElseThrow())
                 .containsExactly(SizedBy.LOTS, SizedBy.CASH);

@@ -455,7 +455,7 @@ final class RequestRecordTest {
             venue.trade(50);
             copy.catchUp();
             for (boolean more = true; more; ) {
-                AccountRecord.Page page = new AccountRecord(copy.record(), 3).closedOrders(cursor, 3);
+                AccountRecord.Page page = new AccountRecord(copy.record(), 3).closedOrders(cursor, 3, List.of());
                 page.rows().forEach(row -> closed.add(List.of(Results.REQUEST.of(row), Results.FILLED.of(row))));
                 cursor = AccountRecord.Cursor.parse(page.next().toString());
                 more = page.more();

@@ -147,7 +147,8 @@ final class AccountCalls {
         AccountRecord.Page page = account.backend.readRecord(
                 account.holder,
                 from.fromMs(),
-                (record, group) -> new AccountRecord(record, account.number).closedOrders(from, limit));
+                (record, group) ->
+                        new AccountRecord(record, account.number).closedOrders(from, limit, group.lostResults()));
         Catalogue catalogue =
                 account.backend.catalogueWith(page.rows().stream().map(row -> (int) Results.INSTRUMENT.of(row)));
         ObjectNode out = account.answer();

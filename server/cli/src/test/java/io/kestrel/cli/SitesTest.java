@@ -306,7 +306,7 @@ class SitesTest {
         }
         var folder = new KeeperFolder(new NodeConfig(keeper.name(), keeper.group(), keeper.address(), copy));
         try (FinalCut cut = cutWithAnyLoss(folder)) {
-            cut.settle(2);
+            cut.settle(2, 0);
             Map<Integer, Long> surplus = new HashMap<>();
             long unmatchedOrders = 0;
             for (String group : cut.groups()) {

@@ -50,7 +50,7 @@ public final class Promotion {
         this.report = report;
     }
 
-    /** {@code lostLogs} names the damaged parts of the keeper's logs that the operator gives up. */
+    /** {@code lostLogs} names the damaged parts of the keeper's logs and streams that the operator gives up. */
     public void run(Set<String> lostLogs) throws IOException {
         new SiteSteps(cluster).requireHostOf(keeper.keeper());
         boolean begun = sites.lastMove().equals(Optional.of(move));
@@ -107,7 +107,8 @@ public final class Promotion {
         try (FileDisk locked = FileDisk.lock(keeper.keeper().dataDir());
                 FinalCut cut = new FinalCut(keeper, lostLogs)) {
             if (begun) {
-                cut.settle(Backup.open(folder).manifest().generation());
+                Manifest written = Backup.open(folder).manifest();
+                cut.settle(written.generation(), written.timeMs());
             } else {
                 writeBackup(cut, folder);
                 locked.syncFolder();
@@ -134,7 +135,8 @@ public final class Promotion {
         if (generation > Generations.LAST) {
             throw new IllegalArgumentException("a cluster has at most " + Generations.LAST + " generations");
         }
-        cut.settle(interim);
+        long timeMs = System.currentTimeMillis();
+        cut.settle(interim, timeMs);
         List<Manifest.Part> parts = new ArrayList<>();
         for (String group : cut.groups()) {
             Path file = Backup.snapshotIn(folder, group);
@@ -142,7 +144,6 @@ public final class Promotion {
             DurableFiles.sync(file);
             parts.add(Backup.measure(folder, file));
         }
-        long timeMs = System.currentTimeMillis();
         Manifest manifest = new Manifest(config.id(), interim, timeMs, cut.groups(), List.of(), parts);
         Restorer.requireGroupsOf(new Backup(folder, manifest), config);
         RecordFile.write(folder.resolve(Backup.MANIFEST), Manifest.class, manifest);
@@ -166,7 +167,7 @@ public final class Promotion {
                         false,
                         List.of(),
                         cut.cutoff(Ledgers.streams(config), generation).ranges(),
-                        cut.closedMs())
+                        cut.latestMs())
                 .write(folder.resolve("plan"));
         writeReport(cut, folder, next);
     }

@@ -24,6 +24,7 @@ final class Checkpointer {
     private final Copy copy;
     private final Disk disk;
     private final long everyBytes;
+    private final long budgetBytes;
     private final Deque<Draft> drafts = new ArrayDeque<>();
 
     /** What the checkpoint under way makes needless. */
@@ -35,7 +36,8 @@ final class Checkpointer {
     private boolean committing;
 
     /** {@code disk} is the copy's folder. */
-    Checkpointer(Copy copy, Disk disk, long everyBytes) {
+    Checkpointer(Copy copy, Disk disk, long everyBytes, long budgetBytes) {
+        this.budgetBytes = budgetBytes;
         this.copy = copy;
         this.disk = disk;
         this.everyBytes = everyBytes;
@@ -55,7 +57,8 @@ final class Checkpointer {
         } else if (!unneeded.isEmpty()) {
             committing = true;
             inBackground(this::commit);
-        } else if (copy.appliedBytes - takenAtBytes >= Math.max(everyBytes, stateBytes / 4)) {
+        } else if (copy.appliedBytes - takenAtBytes >= Math.max(everyBytes, stateBytes / 4)
+                || copy.canShrink(budgetBytes)) {
             begin();
         }
     }

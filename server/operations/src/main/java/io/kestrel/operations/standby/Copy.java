@@ -21,9 +21,10 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 
 /**
  * The state of all order-management and matching groups, in a folder: a checkpoint of their snapshots, their logs since, and the
@@ -77,6 +78,9 @@ final class Copy {
     private final TwinFile files;
     private final Map<String, Reel<Block>> streams = new ConcurrentHashMap<>();
 
+    /** By stream, as of the last piece of its sender's log. */
+    private final Map<String, Long> trimmedIds = new ConcurrentHashMap<>();
+
     /** A copy that has yet to be given its snapshots. */
     Copy(Path folder, List<String> groups) throws IOException {
         this.folder = folder;
@@ -110,6 +114,11 @@ final class Copy {
     static String senderOf(String stream) {
         return (stream.startsWith("results-") || stream.startsWith("receipts-") ? "matching-" : "oms-")
                 + Streams.source(stream);
+    }
+
+    /** Whether consumers read it from the bus. */
+    static boolean isPublished(String stream) {
+        return Set.of("results", "trades", "changes").contains(Streams.kind(stream));
     }
 
     Part add(String group) throws IOException {
@@ -223,18 +232,59 @@ final class Copy {
 
     /** What follows this ID is still needed by a group, the ledger or a consumer. */
     long unneededId(String stream) {
-        long trimmedId = part(senderOf(stream)).state.output(stream).trimmed().id();
         return Math.min(
-                trimmedId, receiversOf(stream).isEmpty() ? recordedIds.getOrDefault(stream, 0L) : receivedId(stream));
+                trimmedId(stream),
+                receiversOf(stream).isEmpty() ? recordedIds.getOrDefault(stream, 0L) : receivedId(stream));
     }
 
-    /** That of the fullest log or stream. */
-    long mostBytes() {
-        return Stream.<Reel<?>>concat(
-                        streams.values().stream(), parts.values().stream().map(part -> part.log.pieces))
-                .mapToLong(Reel::bytes)
-                .max()
-                .orElse(0);
+    /** By stream, the messages that a consumer may not have read, and that this copy cannot supply. It reads them all. */
+    Map<String, List<Reel.Range>> unreadGaps() {
+        Map<String, List<Reel.Range>> gaps = new TreeMap<>();
+        streams.forEach((stream, reel) -> {
+            if (isPublished(stream)) {
+                gaps.put(stream, reel.gapsAfter(trimmedId(stream)));
+            }
+        });
+        gaps.values().removeIf(List::isEmpty);
+        return gaps;
+    }
+
+    /** A stream that has gaps which only a new copy can fill. It reads every stream. */
+    Optional<String> brokenStream() {
+        return streams.entrySet().stream()
+                .filter(each -> {
+                    long start = each.getValue().start();
+                    long afterId = isPublished(each.getKey()) ? Math.min(start, trimmedId(each.getKey())) : start;
+                    return !each.getValue().gapsAfter(afterId).isEmpty();
+                })
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    /** Any thread may ask. */
+    long trimmedId(String stream) {
+        return trimmedIds.getOrDefault(stream, 0L);
+    }
+
+    /**
+     * Whether more of a group's log would only pile up: it has over a budget unapplied, or the group's output has that much which the
+     * serving site has trimmed. Neither can end by fetching that log, so waiting for it holds up no other. Any thread may ask.
+     */
+    boolean isBackedUp(Part part, long budgetBytes) {
+        return part.log.pieces.bytesAfter(part.appliedIndex) > budgetBytes
+                || streams.keySet().stream()
+                        .anyMatch(stream -> senderOf(stream).equals(part.group) && isOver(stream, budgetBytes));
+    }
+
+    /** Whether a checkpoint would free files of a stream that is over the budget. */
+    boolean canShrink(long budgetBytes) {
+        return streams.entrySet().stream()
+                .anyMatch(each -> isOver(each.getKey(), budgetBytes)
+                        && each.getValue().bytesThrough(unneededId(each.getKey())) > 0);
+    }
+
+    private boolean isOver(String stream, long budgetBytes) {
+        return requireNonNull(streams.get(stream)).bytesThrough(trimmedId(stream)) > budgetBytes;
     }
 
     void discard() {
@@ -281,6 +331,11 @@ final class Copy {
             }
             reel.append(next.getValue());
             streams.put(next.getKey(), reel);
+        }
+        for (String stream : streams.keySet()) {
+            if (senderOf(stream).equals(part.group)) {
+                trimmedIds.put(stream, part.state.output(stream).trimmed().id());
+            }
         }
         part.appliedIndex = part.mirror.index();
     }

@@ -208,9 +208,14 @@ final class FarRecord implements Closeable {
         }
     }
 
-    /** Only trades and changes jump. */
-    void jump(String stream, Position to) throws SQLException {
-        table(stream).skipTo(to);
+    /** It does nothing if the stream is there already. */
+    void jump(String stream, Position to) throws IOException, SQLException {
+        Recorder recorder = recorders.get(stream);
+        if (recorder == null) {
+            table(stream).skipTo(to);
+        } else {
+            recorder.jump(to);
+        }
     }
 
     @Override

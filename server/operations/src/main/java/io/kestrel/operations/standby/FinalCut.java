@@ -46,11 +46,12 @@ public final class FinalCut implements AutoCloseable {
     private final Map<String, Positions> cut = new TreeMap<>();
     private final Map<String, Long> seenIds = new HashMap<>();
     private final List<String> lostChanges = new ArrayList<>();
+    private final Map<String, List<Reel.Range>> unreadGaps;
     private final Set<Identity> revoked = new LinkedHashSet<>();
     private Map<String, List<Block>> caused = Map.of();
-    private long closedMs;
+    private long latestMs;
 
-    /** Replays the logs as far as they agree. {@code givenUp} names the lost parts of logs that the operator accepts, as GROUP:ENTRY. */
+    /** Replays the logs as far as they agree. {@code givenUp} names the losses that the operator accepts, as GROUP:ENTRY or STREAM:ID. */
     public FinalCut(KeeperFolder folder, Set<String> givenUp) throws IOException {
         copy = Copy.open(folder.promotable()
                 .orElseThrow(() -> new KestrelException(
@@ -59,13 +60,15 @@ public final class FinalCut implements AutoCloseable {
                 .mapToLong(group -> group.life() / Epoch.FIRST_LIFE)
                 .max()
                 .orElseThrow();
-        requireLossesAccepted(folder.keeper().name(), givenUp);
         copy.advanceToTheEnd();
+        unreadGaps = copy.unreadGaps();
+        requireLossesAccepted(folder.keeper().name(), givenUp);
         if (!copy.flaw().isEmpty()) {
             throw new KestrelException("what can be read of " + copy.folder + " is no cut: " + copy.flaw());
         }
         for (Copy.Part part : copy.parts.values()) {
             cut.put(part.group, part.state.positions());
+            latestMs = Math.max(latestMs, part.mirror.timeMs());
             for (long index = part.mirror.index();
                     index < part.log.lastIndex();
                     index = part.cursor.after(index).lastIndex()) {
@@ -86,14 +89,14 @@ public final class FinalCut implements AutoCloseable {
         return List.copyOf(revoked);
     }
 
-    /** The time of the last closing after the cut, or zero. */
-    public long closedMs() {
-        return closedMs;
+    /** The latest time in the logs, which may go on after the cut. */
+    public long latestMs() {
+        return latestMs;
     }
 
     /** Delivers what is between the groups, under the IDs of a generation that is used for nothing else. */
-    public void settle(long generation) throws IOException {
-        FinalDelivery leftovers = new FinalDelivery(copy, generation);
+    public void settle(long generation, long promotionMs) throws IOException {
+        FinalDelivery leftovers = new FinalDelivery(copy, generation, Math.max(promotionMs, latestMs));
         leftovers.settle();
         caused = leftovers.caused;
     }
@@ -164,13 +167,14 @@ public final class FinalCut implements AutoCloseable {
     public void export(String stream, Consumer<Block> visitor) throws IOException {
         Reel<Block> reel = copy.streams().get(stream);
         if (reel != null) {
-            long afterId = stream.startsWith("orders-")
-                    ? receivedId(stream)
-                    : requireNonNull(cut.get(Copy.senderOf(stream)))
-                            .output(stream)
-                            .trimmed()
-                            .id();
-            new Stretches(reel).forEachAfter(Math.max(afterId, reel.start()), visitor);
+            var held = new Stretches(reel);
+            long afterId =
+                    Copy.isPublished(stream) ? copy.trimmedId(stream) : Math.max(receivedId(stream), reel.start());
+            for (Reel.Range gap : unreadGaps.getOrDefault(stream, List.of())) {
+                held.forEachBetween(afterId, gap.after(), visitor);
+                afterId = gap.last();
+            }
+            held.forEachAfter(afterId, visitor);
         }
         caused.getOrDefault(stream, List.of()).forEach(visitor);
     }
@@ -216,7 +220,7 @@ public final class FinalCut implements AutoCloseable {
             report.accept(
                     "the ledger has " + stream + " through ID " + posted.id() + ", although the cut is at " + end.id());
         }
-        if (!blocks.isEmpty() && Ledgers.isRecorded(stream)) {
+        if (!blocks.isEmpty()) {
             record.jump(stream, blocks.get(0).after());
         }
         for (Block block : blocks) {
@@ -243,16 +247,32 @@ public final class FinalCut implements AutoCloseable {
         for (Copy.Part part : copy.parts.values()) {
             part.log.loss().ifPresent(loss -> losses.put(part.group + ":" + (part.log.lastIndex() + 1), loss));
         }
-        if (!givenUp.containsAll(losses.keySet())) {
-            throw new KestrelException("at " + keeper + ", " + String.join("; ", losses.values())
-                    + ". They may hold confirmed withdrawals and revocations, which a promotion would undo."
-                    + "\nIf the other site can be started, start it and the keeper, which fetches them again."
-                    + " Otherwise give them up with --accept-lost-log " + String.join(",", losses.keySet()));
+        Map<String, String> unread = new TreeMap<>();
+        unreadGaps.forEach((stream, gaps) -> gaps.forEach(gap -> unread.put(
+                stream + ":" + (gap.after() + 1),
+                "the copy of " + stream + " lacks IDs " + (gap.after() + 1) + " to " + gap.last())));
+        List<String> names = Stream.concat(losses.keySet().stream(), unread.keySet().stream())
+                .toList();
+        if (!givenUp.containsAll(names)) {
+            throw new KestrelException("at " + keeper + ", "
+                    + sentence(
+                            losses, "They may hold confirmed withdrawals and revocations, which a promotion would undo")
+                    + sentence(
+                            unread,
+                            "A consumer may not have read those. The ledger has trades and changes, but no results")
+                    + "If the other site can be started, start it and the keeper, which fetches them again."
+                    + " Otherwise give them up with --accept-lost-log " + String.join(",", names));
         }
         losses.values().forEach(loss -> lostChanges.add("LOST, with any withdrawals and revocations: " + loss));
+        unread.values().forEach(loss -> lostChanges.add("LOST to a consumer that had not read them: " + loss));
+    }
+
+    private static String sentence(Map<String, String> losses, String meaning) {
+        return losses.isEmpty() ? "" : String.join("; ", losses.values()) + ". " + meaning + ".\n";
     }
 
     private void noteLost(String group, LogCommand command, long timeMs) {
+        latestMs = Math.max(latestMs, timeMs);
         if (command instanceof LogCommand.Append append) {
             seenIds.merge(append.stream(), append.block().last().id(), Math::max);
         } else if (command instanceof LogCommand.Intake intake) {
@@ -260,14 +280,12 @@ public final class FinalCut implements AutoCloseable {
         } else if (command instanceof LogCommand.Revoke revoke) {
             revoked.add(revoke.key());
         } else if (command instanceof LogCommand.Call call && group.startsWith("oms-")) {
-            noteLost(group, OmsCall.CODEC.decode(call.body()), timeMs);
+            noteLost(group, OmsCall.CODEC.decode(call.body()));
         }
     }
 
-    private void noteLost(String group, OmsCall call, long timeMs) {
-        if (call instanceof OmsCall.CloseDays) {
-            closedMs = Math.max(closedMs, timeMs);
-        } else if (call instanceof OmsCall.Admin admin) {
+    private void noteLost(String group, OmsCall call) {
+        if (call instanceof OmsCall.Admin admin) {
             if (admin.change() instanceof OmsChange.Revoke revoke) {
                 revoked.add(revoke.key());
             } else {

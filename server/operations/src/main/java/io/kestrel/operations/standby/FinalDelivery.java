@@ -1,6 +1,7 @@
 package io.kestrel.operations.standby;
 
 import io.kestrel.ledger.record.Blocks;
+import io.kestrel.oms.OmsMachine;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Generations;
@@ -30,18 +31,24 @@ final class FinalDelivery {
 
     private final Copy copy;
     private final Position start;
+    private final long promotionMs;
     private final Set<String> halted = new HashSet<>();
     private final Deque<Map.Entry<String, Block>> unsentOrders = new ArrayDeque<>();
 
-    FinalDelivery(Copy copy, long generation) {
+    /** {@code promotionMs} must be the same whenever this is done again. */
+    FinalDelivery(Copy copy, long generation, long promotionMs) {
+        this.promotionMs = promotionMs;
         this.copy = copy;
         this.start = Generations.founding(generation);
     }
 
     void settle() throws IOException {
         for (Copy.Part oms : copy.ofKind("oms")) {
-            oms.state.jump(Streams.trades(Streams.source(oms.group)), start);
-            oms.state.jump(Streams.changes(Streams.source(oms.group)), start);
+            int number = Streams.source(oms.group);
+            List.of(Streams.trades(number), Streams.changes(number), Streams.requests(number))
+                    .forEach(stream -> oms.state.jump(stream, start));
+            ((OmsMachine) oms.state.machine()).startInterimLife(promotionMs);
+            passOn(oms, "");
         }
         deliverStored("receipts");
         deliverStored("results");
@@ -95,6 +102,7 @@ final class FinalDelivery {
         if (halted.add(group)) {
             matching.state.machine().startGeneration(Generations.of(start.id()));
             matching.state.jump(Streams.results(number), start);
+            copy.ofKind("oms").forEach(oms -> ((OmsMachine) oms.state.machine()).loseResults(number, start.id()));
             Writer halt = new Writer();
             Directive.CODEC.write(new Directive.Restrict(0, TradingState.HALTED, 0), halt.beginMessage());
             halt.endMessage();

@@ -190,15 +190,28 @@ public final class Keeper {
 
         private final List<Puller> pullers = new ArrayList<>();
         private final Checkpointer checkpointer;
+        private final long budgetBytes =
+                config.tuning().streamBudgetBytes() + 8 * config.tuning().snapshotEveryBytes();
+        private @Nullable UnreadFetch unread;
         private boolean loaded;
+
+        /** Whether its streams are an earlier run's, and have yet to be read. */
+        private boolean unchecked;
+
         private long nextLookNs = platform.nanoTime();
-        private boolean full;
+
+        /** The groups that are not asked for more. */
+        private List<String> heldBack = List.of();
 
         private volatile boolean seeded;
         private volatile long appliedAsOfNs = postedAsOfNs;
         private volatile boolean caughtUp;
         private volatile boolean promotable;
-        private volatile String flaw = "it is fetching the groups' snapshots";
+
+        /** Whether this run has seen it caught up, and a cut. */
+        private volatile boolean whole;
+
+        private volatile String flaw;
         private volatile String recordsFlaw = "it is opening its ledger";
 
         /** Why the copy can be taken no further. */
@@ -207,11 +220,14 @@ public final class Keeper {
         Pursuit(Copy copy, boolean loaded, boolean promotable) throws IOException {
             this.copy = copy;
             this.loaded = loaded;
+            unchecked = loaded;
             this.promotable = promotable;
+            flaw = loaded ? "it is reading its files" : "it is fetching the groups' snapshots";
             checkpointer = new Checkpointer(
                     copy,
                     disk.folder(copy.folder.getFileName().toString()),
-                    config.tuning().snapshotEveryBytes());
+                    config.tuning().snapshotEveryBytes(),
+                    budgetBytes);
         }
 
         void start() {
@@ -225,15 +241,18 @@ public final class Keeper {
         }
 
         boolean isCurrent() {
-            return promotable && caughtUp;
+            return whole && caughtUp;
         }
 
         String describe() {
             return Stream.concat(
                             pullers.stream().map(Puller::trouble),
                             Stream.of(
-                                    full ? "it fetches no more while a log or a stream is over its budget" : "",
-                                    promotable ? "" : flaw,
+                                    heldBack.isEmpty()
+                                            ? ""
+                                            : "it fetches no more from " + String.join(" or ", heldBack)
+                                                    + " while a log or a stream is over its budget",
+                                    whole ? "" : flaw,
                                     caughtUp ? "" : "it is catching up",
                                     recordsFlaw))
                     .filter(text -> !text.isEmpty())
@@ -244,9 +263,10 @@ public final class Keeper {
         void poll(long nowNs) {
             if (nowNs - nextLookNs >= 0) {
                 nextLookNs = nowNs + RECORD_REST_NS;
-                full = copy.mostBytes()
-                        > config.tuning().streamBudgetBytes()
-                                + 8 * config.tuning().snapshotEveryBytes();
+                heldBack = copy.parts.values().stream()
+                        .filter(part -> copy.isBackedUp(part, budgetBytes))
+                        .map(part -> part.group)
+                        .toList();
                 seeded = pullers.stream().allMatch(Puller::hasSnapshot);
                 caughtUp = pullers.stream().allMatch(Puller::hasCaughtUp);
                 if (!copy.parts.keySet().containsAll(groups())) {
@@ -262,7 +282,7 @@ public final class Keeper {
             }
             for (Puller puller : pullers) {
                 puller.poll(nowNs);
-                if (!full && end.isEmpty()) {
+                if (!heldBack.contains(puller.group()) && end.isEmpty()) {
                     puller.ask(nowNs, isCurrent(), lagMs);
                 }
             }
@@ -295,9 +315,7 @@ public final class Keeper {
         private void apply() throws IOException {
             try {
                 if (!loaded && seeded) {
-                    copy.load();
-                    copy.writeCheckpoint(0);
-                    loaded = true;
+                    load();
                 }
                 long beforeNs = System.nanoTime();
                 if (!loaded || !copy.advance()) {
@@ -319,13 +337,46 @@ public final class Keeper {
             if (loaded) {
                 checkpointer.step();
             }
-            if (loaded && !promotable) {
-                flaw = copy.flaw();
-                if (flaw.isEmpty() && caughtUp && recordsFlaw.isEmpty()) {
-                    folder.markPromotable(copy.folder);
-                    promotable = true;
-                }
+            if (loaded && !whole) {
+                judge();
             }
+        }
+
+        private void load() throws IOException {
+            if (unread == null) {
+                copy.load();
+                unread = new UnreadFetch(copy, group -> UnreadFetch.sources(connections, config.members(group)));
+            }
+            if (unread.isDone()) {
+                copy.writeCheckpoint(0);
+                loaded = true;
+                return;
+            }
+            try {
+                flaw = "it is fetching the messages that consumers have yet to read";
+                unread.step();
+            } catch (KestrelException e) {
+                flaw = "it cannot fetch the messages that consumers have yet to read: " + e.getMessage();
+                LockSupport.parkNanos(RETRY_NS);
+            }
+        }
+
+        /** A copy that could be promoted in an earlier run may have been damaged since. */
+        private void judge() throws IOException {
+            boolean isLatest = caughtUp;
+            String found = copy.flaw();
+            if (isLatest && unchecked) {
+                unchecked = false;
+                copy.brokenStream().ifPresent(stream -> end = "it lacks messages of " + stream);
+            }
+            if (isLatest && found.isEmpty() && end.isEmpty() && (promotable || recordsFlaw.isEmpty())) {
+                folder.markPromotable(copy.folder);
+                promotable = true;
+                whole = true;
+            } else if (isLatest && promotable && !found.isEmpty()) {
+                keptMs = 0;
+            }
+            flaw = found;
         }
 
         private void keepRecording(FarRecord record) {

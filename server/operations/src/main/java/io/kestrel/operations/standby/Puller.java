@@ -73,6 +73,10 @@ final class Puller implements GroupLink.Listener {
         link = new GroupLink(platform, members, key, this);
     }
 
+    String group() {
+        return part.group;
+    }
+
     boolean hasSnapshot() {
         return snapshot == null;
     }

@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +35,9 @@ final class Reel<T> {
 
     /** A record, and where the next one starts. */
     private record Found<T>(T record, long endPosition) {}
+
+    /** The numbers after one, through another. */
+    record Range(long after, long last) {}
 
     private final TwinFile folder;
     private final Envelope<T> envelope;
@@ -97,9 +101,38 @@ final class Reel<T> {
         return requireNonNull(newest);
     }
 
-    /** Without the newest file. */
-    long bytes() {
-        return (files.size() - 1) * FILE_BYTES;
+    /** About what the records after a number take. It leaves out the file that has the first of them. */
+    long bytesAfter(long number) {
+        return files.tailMap(number, false).size() * FILE_BYTES;
+    }
+
+    /** What {@link #dropThrough} would free. */
+    long bytesThrough(long number) {
+        return Math.max(0, files.headMap(number, true).size() - 1) * FILE_BYTES;
+    }
+
+    /** Reads all that follows a number, and returns what of that it never had, or has lost in both files. */
+    List<Range> gapsAfter(long number) {
+        List<Range> gaps = new ArrayList<>();
+        Cursor cursor = new Cursor();
+        for (long at = number; at < end; ) {
+            T record = findIfReadable(cursor, at);
+            long next =
+                    record == null ? Objects.requireNonNullElse(files.higherKey(at), end) : lastOf.applyAsLong(record);
+            if (record == null) {
+                gaps.add(new Range(at, next));
+            }
+            at = next;
+        }
+        return gaps;
+    }
+
+    private @Nullable T findIfReadable(Cursor cursor, long number) {
+        try {
+            return cursor.find(number);
+        } catch (IOException neitherFile) {
+            return null;
+        }
     }
 
     /** Takes up what an earlier run has left, as far as it is whole and within a number. */

@@ -37,7 +37,11 @@ final class Stretches {
 
     /** The block is valid until the next call. */
     Block after(long id) throws IOException {
-        long lastId = Math.min(reel.end(), id + MOST_MESSAGES);
+        return after(id, reel.end());
+    }
+
+    private Block after(long id, long endId) throws IOException {
+        long lastId = Math.min(endId, id + MOST_MESSAGES);
         Block first = Blocks.slice(cursor.after(id), id, lastId);
         messages.clear().bytes(first.messages());
         Position last = first.last();
@@ -50,8 +54,12 @@ final class Stretches {
     }
 
     void forEachAfter(long afterId, Consumer<Block> visitor) throws IOException {
-        for (long id = afterId; id < reel.end(); ) {
-            Block block = after(id);
+        forEachBetween(afterId, reel.end(), visitor);
+    }
+
+    void forEachBetween(long afterId, long lastId, Consumer<Block> visitor) throws IOException {
+        for (long id = afterId; id < lastId; ) {
+            Block block = after(id, lastId);
             id = block.last().id();
             visitor.accept(block);
         }
