@@ -16,6 +16,7 @@ import io.kestrel.stream.Registry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,42 @@ class KafkaCursorTest extends KafkaScenario {
         try (var risk = StreamConsumer.open(bus, STREAM, "risk")) {
             assertThat(risk.poll(TIMEOUT).get(0).id()).isEqualTo(337);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitThatFinishesLateMovesNothingBack(boolean afterASweep) {
+        publishAndStop(1, 100);
+        register("risk");
+        try (var slow = new KafkaBus(settings, List.of(STREAM))) {
+            // It has compared its ID with the cursor, and has yet to write.
+            Relay.Trap write = SharedBrokers.RELAY.holdNext(ApiKeys.OFFSET_COMMIT);
+            var late = CompletableFuture.runAsync(() -> slow.call(new BusCall.Commit(STREAM, "risk", 20), TIMEOUT));
+            write.awaitRequest();
+            commit("risk", 50);
+            followConsumers(afterASweep);
+
+            write.deliver();
+            late.join();
+        }
+
+        assertThat(cursorOf("risk")).isEqualTo(50);
+        followConsumers(true);
+        expireOffsetOf("risk");
+        assertThat(cursorOf("risk")).isEqualTo(50);
+    }
+
+    @Test
+    void aStockConsumerCanStillGoBackBehindAnOwnCommit() {
+        publishAndStop(1, 100);
+        register("risk");
+        commit("risk", 50);
+
+        commitOffset("risk", 0);
+        followConsumers(false);
+        expireOffsetOf("risk");
+
+        assertThat(cursorOf("risk")).isZero();
     }
 
     @Test

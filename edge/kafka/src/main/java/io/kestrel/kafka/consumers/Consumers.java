@@ -22,11 +22,15 @@ import org.apache.kafka.common.errors.UnknownMemberIdException;
 /**
  * How far the named consumers have come. A position is an ordinary group offset, so that a stock consumer can commit it. Offsets
  * expire, so it is also a row of a table. Each registration has a group and a row of its own, so nothing that arrives late, or that
- * a loss brings back, can move a later one. For one thread.
+ * a loss brings back, can move a later one.
+ *
+ * <p>Kestrel's own commits go to a second row, which only rises, so none that comes late moves the position back. The leader copies that
+ * to the first, where compaction cannot lose it. For one thread.
  */
 public final class Consumers {
-    /** A name as it stands now, what its row says, and its group's offset. */
-    private record Place(Registry.Name name, OptionalLong keptId, Optional<OffsetAndMetadata> committed) {}
+    /** A name as it stands now, what its rows say, and its group's offset. */
+    private record Place(
+            Registry.Name name, OptionalLong keptId, OptionalLong highestId, Optional<OffsetAndMetadata> committed) {}
 
     private final Brokers brokers;
     private final GroupOffsets groups;
@@ -71,6 +75,11 @@ public final class Consumers {
                 .anyMatch(place -> place.committed.filter(Consumers::isStock).isPresent());
         for (Place place : places) {
             long id = place.name.id();
+            if (place.highestId.isPresent()
+                    && place.committed.filter(Consumers::isStock).isPresent()) {
+                // A stock consumer has taken the name over, and may go back.
+                positions.put(registry.stream(), highestOf(keyOf(place.name)), null);
+            }
             if (id < place.keptId.orElse(0) || (sweep && !place.keptId.equals(OptionalLong.of(id)))) {
                 positions.put(registry.stream(), keyOf(place.name), CompactedTable.rowOf(id));
             }
@@ -105,9 +114,9 @@ public final class Consumers {
         return new BusCall.Cursors("", trimmed, tail, cursors, 0, holders);
     }
 
-    /** The row comes first, so that {@link #follow} never finds an offset ahead of it to copy late. */
+    /** The row comes first, so that no reader sees an offset which a late commit could take back. */
     void commit(String stream, Registry.Name name, long id, long nextOffset) {
-        positions.put(stream, keyOf(name), CompactedTable.rowOf(id));
+        positions.put(stream, highestOf(keyOf(name)), CompactedTable.rowOf(id));
         setOffset(partitionOf(stream), name, id, nextOffset);
     }
 
@@ -119,7 +128,7 @@ public final class Consumers {
         Stream.of(seriesOf(stream).holderAfter(id), partitionOf(stream))
                 .distinct()
                 .forEach(topic -> setOffset(topic, name, id, probe.offsetOf(topic, id + 1)));
-        positions.put(stream, keyOf(name), CompactedTable.rowOf(id));
+        positions.put(stream, highestOf(keyOf(name)), CompactedTable.rowOf(id));
     }
 
     private void setOffset(TopicPartition partition, Registry.Name name, long id, long nextOffset) {
@@ -136,13 +145,14 @@ public final class Consumers {
     /** Only tidies up after a registration that has ended. */
     void forget(String stream, Registry.Name name) {
         positions.put(stream, keyOf(name), null);
+        positions.put(stream, highestOf(keyOf(name)), null);
         groups.delete(partitionOf(stream), keyOf(name));
     }
 
     /** Whether a name that the log does not know has been used all the same. Release 0.4.0 left a marker's row for each. */
     boolean hasTraceOf(String stream, String consumer) {
         Map<String, byte[]> rows = positions.of(stream);
-        return rows.containsKey(consumer) || rows.containsKey(consumer + ".marker");
+        return Stream.of(consumer, highestOf(consumer), consumer + ".marker").anyMatch(rows::containsKey);
     }
 
     /** What the first message of the stream's topics follows, or will. */
@@ -190,11 +200,12 @@ public final class Consumers {
             OptionalLong keptId = CompactedTable.idIn(rows.get(keyOf(name)));
             Optional<OffsetAndMetadata> committed = Optional.ofNullable(offsets.get(keyOf(name)))
                     .filter(offset -> !(name.javaClientOnly() && isStock(offset)));
-            long knownId = keptId.orElse(name.id());
+            OptionalLong highestId = CompactedTable.idIn(rows.get(highestOf(keyOf(name))));
+            long knownId = Math.max(keptId.orElse(name.id()), highestId.orElse(0));
             long id = Math.max(
                     name.startId(),
                     committed.map(offset -> idOf(partition, offset, knownId)).orElse(knownId));
-            places.add(new Place(name.at(id), keptId, committed));
+            places.add(new Place(name.at(id), keptId, highestId, committed));
         }
         return places;
     }
@@ -231,6 +242,10 @@ public final class Consumers {
 
     private static String keyOf(Registry.Name name) {
         return keyOf(name.consumer(), name.number());
+    }
+
+    private static String highestOf(String key) {
+        return key + CompactedTable.RISING;
     }
 
     private static boolean isStock(OffsetAndMetadata committed) {
