@@ -259,6 +259,35 @@ class RecoveredClaimsTest {
         }
     }
 
+    @Test
+    void aSurvivorThatMissedTheSixthRulesGoesOnFromThePublishedChanges() throws Exception {
+        PreviousRelease old = new PreviousRelease("0.5.0");
+        try (TestCluster local = new TestCluster(dir.resolve("cluster"))) {
+            Upgrades.create(old, local, " --replicas 1");
+            claim(local);
+            local.ok("down");
+            Disks disks = new Disks(local, dir);
+            Path stale = disks.copyOfStopped("oms-1-a");
+            for (String node : List.of("bus-1-a", "oms-1-a", "ledger-1")) {
+                local.ok("start " + node);
+            }
+            NodeConfig ledger = local.process("ledger-1").node();
+            String claims = "SELECT COUNT(*) FROM changes WHERE detail LIKE 'claim%'";
+            local.ok("await ledger-1");
+            assertThat(Await.until(TestCluster.PATIENCE, () -> KeeperFaultsTest.number(ledger, claims) > 0))
+                    .isTrue();
+            local.ok("stop oms-1-a");
+            local.ok("start matching-1-a");
+            local.leaderOf("matching-1");
+
+            disks.force("oms-1-a", stale);
+
+            local.ok("up");
+            local.ok("deposit --account 6 --asset 0 --amount 9 --id later");
+            assertThat(local.ok("statement --account 6")).anyMatch(row -> row.contains(",later,"));
+        }
+    }
+
     /** The gateways stay away, which holds the newest rules back. */
     private static void startWithoutGateways(TestCluster local) throws IOException {
         for (String node : List.of("bus-1-a", "matching-1-a", "oms-1-a", "oms-2-a", "ledger-1")) {

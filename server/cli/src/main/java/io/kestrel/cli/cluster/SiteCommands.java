@@ -85,7 +85,7 @@ public final class SiteCommands {
                 paramLabel = "GROUP:ENTRY",
                 split = ",",
                 description =
-                        "Gives up a log from this entry on, where the keeper cannot mend it. The refusal names both.")
+                        "Gives up a log from this entry on, or a stream's range from this ID, where the keeper cannot mend it. The refusal names them.")
         private Set<String> lostLogs = new HashSet<>();
 
         @Override
