@@ -4,10 +4,8 @@ import io.kestrel.platform.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quickfix.Application;
 import quickfix.CompositeLogFactory;
@@ -63,9 +61,6 @@ final class Engine {
     /** No deadline is as long, and a time that is no further back fits in nanoseconds. */
     private static final long MOST_RESEND_AGE_MS = TimeUnit.DAYS.toMillis(100);
 
-    private static final List<String> FIELD_STARTS =
-            IntStream.range(0, 128).mapToObj(Engine::startOf).toList();
-
     private static final long HALF_MOST_AGE_MS = TimeUnit.SECONDS.toMillis(Session.DEFAULT_MAX_LATENCY) / 2;
 
     private static final MessageFactory MESSAGES = new MessageFactory() {
@@ -101,6 +96,7 @@ final class Engine {
     private long receivedMs;
     private long beatMs;
     private final Waits waits = new Waits();
+    private final GarbledBytes garbled = new GarbledBytes();
 
     /** Since when the message that is being received has waited. */
     private long waitingSinceMs;
@@ -131,8 +127,8 @@ final class Engine {
         UsualOrders.load();
         this.store = store;
         this.responder = responder;
-        this.traderId = field(logon, SenderCompID.FIELD);
-        this.venueId = field(logon, TargetCompID.FIELD);
+        this.traderId = Fields.first(logon, SenderCompID.FIELD);
+        this.venueId = Fields.first(logon, TargetCompID.FIELD);
         this.logon = logon;
         this.clock = clock;
         SessionSettings settings = new SessionSettings();
@@ -142,14 +138,14 @@ final class Engine {
         // An initiator that does not send the field would not take it for a ResendRequest either.
         settings.setBool(
                 Session.SETTING_ENABLE_NEXT_EXPECTED_MSG_SEQ_NUM,
-                !field(logon, NextExpectedMsgSeqNum.FIELD).isEmpty());
+                !Fields.first(logon, NextExpectedMsgSeqNum.FIELD).isEmpty());
         // The library keeps a static map of sessions, and an account's old connection may still be in it.
         SessionID id = new SessionID(FixVersions.BEGINSTRING_FIX44, venueId, traderId, Long.toHexString(token));
         // No log: a logon holds the key.
         LogFactory silent = new CompositeLogFactory(new LogFactory[0]);
         session = new DefaultSessionFactory(application, unused -> store, silent, MESSAGES).create(id, settings);
-        session.setHeartBeatInterval(Integer.parseInt(field(logon, HeartBtInt.FIELD)));
-        intervalMs = 1_000L * Integer.parseInt(field(logon, HeartBtInt.FIELD));
+        session.setHeartBeatInterval(Integer.parseInt(Fields.first(logon, HeartBtInt.FIELD)));
+        intervalMs = 1_000L * Integer.parseInt(Fields.first(logon, HeartBtInt.FIELD));
         session.setResponder(responder);
         state = SequenceSkip.stateOf(session);
         session.addStateListener(new SequenceSkip(state));
@@ -157,26 +153,13 @@ final class Engine {
         target = Reply.field(TargetCompID.FIELD, id.getTargetCompID());
     }
 
-    /** A field of a message that has not been parsed, or empty. It may not be the message's first. */
-    static String field(String message, int tag) {
-        String start = tag < FIELD_STARTS.size() ? FIELD_STARTS.get(tag) : startOf(tag);
-        int at = message.indexOf(start);
-        int end = at < 0 ? -1 : message.indexOf('\u0001', at + start.length());
-        int value = at + start.length();
-        return end < 0 ? "" : end == value + 1 ? Reply.textOf(message.charAt(value)) : message.substring(value, end);
-    }
-
-    private static String startOf(int tag) {
-        return "\u0001" + tag + "=";
-    }
-
     /** A session message to the sender of this logon, which does not go through the library. */
     static Message sessionMessage(String type, String logon, int sequence) {
         Message message = MESSAGES.create(FixVersions.BEGINSTRING_FIX44, type);
         Message.Header header = message.getHeader();
         header.setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
-        header.setString(SenderCompID.FIELD, field(logon, TargetCompID.FIELD));
-        header.setString(TargetCompID.FIELD, field(logon, SenderCompID.FIELD));
+        header.setString(SenderCompID.FIELD, Fields.first(logon, TargetCompID.FIELD));
+        header.setString(TargetCompID.FIELD, Fields.first(logon, SenderCompID.FIELD));
         header.setInt(MsgSeqNum.FIELD, sequence);
         header.setUtcTimeStamp(SendingTime.FIELD, SystemTime.getLocalDateTime(), true);
         return message;
@@ -191,17 +174,18 @@ final class Engine {
         receivedMs = clock.steadyMs();
         waitingSinceMs = waits.sinceMs(text.length(), clock.steadyMsAt(arrivedNs), receivedMs);
         try {
-            if (calm && orders != null && takeIfUsual(text, orders)) {
+            if (FixFramer.isGarbled(text) || !Parser.hasChecksum(text)) {
+                skip(FixFramer.bytesOf(text));
                 return;
             }
-            if (FixFramer.isGarbled(text)) {
+            if (!garbled.lets(text) || (calm && orders != null && takeIfUsual(text, orders))) {
                 return;
             }
             if (!text.startsWith(FixFramer.BEGIN_STRING)) {
                 logOut(WRONG_VERSION);
                 return;
             }
-            Message message = MessageUtils.parse(session, text);
+            Message message = Parser.parse(text);
             if (!hasSequence(message)) {
                 logOut("MsgSeqNum is missing or is not a number");
                 return;
@@ -216,14 +200,18 @@ final class Engine {
                 timed().next(message);
                 settle();
             }
-        } catch (InvalidMessage e) {
-            // FIX has a garbled message ignored. The next one shows the gap, and it is resent.
-            if (!session.isLoggedOn()) {
-                throw new MalformedException("the logon is garbled");
-            }
         } catch (Exception e) {
             throw new MalformedException(
                     "the FIX engine cannot take a message: " + e.getClass().getSimpleName());
+        }
+    }
+
+    /** FIX has garbled bytes ignored. The next message shows the gap, and is resent. */
+    private void skip(String bytes) {
+        String question = garbled.skip(bytes);
+        if (!question.isEmpty()) {
+            timed().generateTestRequest(question);
+            settle();
         }
     }
 
@@ -235,8 +223,8 @@ final class Engine {
             logOut(String.valueOf(e.getMessage()));
             return;
         }
-        if (!field(text, SenderCompID.FIELD).equals(traderId)
-                || !field(text, TargetCompID.FIELD).equals(venueId)) {
+        if (!Fields.first(text, SenderCompID.FIELD).equals(traderId)
+                || !Fields.first(text, TargetCompID.FIELD).equals(venueId)) {
             logOut("SenderCompID and TargetCompID cannot change within a connection");
             return;
         }

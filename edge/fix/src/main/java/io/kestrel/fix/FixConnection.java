@@ -294,7 +294,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
 
     @Override
     protected String symbolOf(String message) {
-        return Engine.field(message, Symbol.FIELD);
+        return Fields.first(message, Symbol.FIELD);
     }
 
     /** A Currency must name the instrument's base, which may have been named since the instrument was listed. */
@@ -303,7 +303,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         if (super.lookUp(message)) {
             return true;
         }
-        if (Engine.field(message, Currency.FIELD).isEmpty()) {
+        if (Fields.first(message, Currency.FIELD).isEmpty()) {
             return false;
         }
         Listings listings = session().listings();

@@ -6,11 +6,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.regex.Pattern;
+import quickfix.field.BeginString;
+import quickfix.field.CheckSum;
 
 /**
  * Cuts a byte stream into FIX messages, of any version, by their BodyLength. The engine checks what is inside. The bytes between
- * messages are passed on as {@link #isGarbled garbled}, since they too take time and fill the socket.
+ * messages are passed on as {@link #isGarbled garbled}, since they too take time and fill the socket. {@link GarbledBytes}
+ * decides whether a message behind them counts.
  */
 final class FixFramer extends ByteToMessageDecoder {
     static final int MAX_BODY_BYTES = 4 << 10;
@@ -24,11 +26,6 @@ final class FixFramer extends ByteToMessageDecoder {
     private static final String LATER_START = "8=FIXT.#.#\u00019=";
     private static final String TRAILER = "\u000110=###\u0001";
 
-    /** The lengths of FIX 4.4's data fields. Those may hold any bytes, even a whole message, so none is looked for behind one. */
-    private static final Pattern DATA_LENGTH =
-            Pattern.compile("\u0001(90|93|95|212|348|350|352|354|356|358|360|362|364|445|618|621)=");
-
-    private static final int MAX_TAG_BYTES = 5;
     private static final int MAX_LENGTH_DIGITS = 9;
 
     /** In place of a place in the buffer: it does not fit there, or that depends on bytes that have yet to come. */
@@ -36,45 +33,28 @@ final class FixFramer extends ByteToMessageDecoder {
 
     private static final int NOT_YET = -2;
 
-    /** The last bytes that were garbled, since a read can end inside a tag. */
-    private String garbledEnd = "";
-
-    /** The connection ends a little later, and more may be read before that. */
-    private boolean refused;
-
     static boolean isGarbled(String text) {
         return text.startsWith(GARBLED);
     }
 
+    /** Without the mark of garbled bytes. */
+    static String bytesOf(String text) {
+        return isGarbled(text) ? text.substring(GARBLED.length()) : text;
+    }
+
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-        if (refused) {
-            in.skipBytes(in.readableBytes());
-            return;
-        }
         int start = in.readerIndex();
         int end = endOfMessage(in, start);
         while (end == NO) {
             end = endOfMessage(in, ++start);
         }
         if (start > in.readerIndex()) {
-            out.add(GARBLED + readGarbled(in, start));
+            out.add(GARBLED + read(in, start));
         }
         if (end != NOT_YET) {
             out.add(read(in, end));
         }
-    }
-
-    private String readGarbled(ByteBuf in, int end) {
-        String garbled = read(in, end);
-        String joined = garbledEnd + garbled;
-        if (DATA_LENGTH.matcher(joined).find()) {
-            refused = true;
-            throw new MalformedException(
-                    "a garbled message has a data field, which could be taken for the next message");
-        }
-        garbledEnd = joined.substring(Math.max(0, joined.length() - MAX_TAG_BYTES));
-        return garbled;
     }
 
     private static String read(ByteBuf in, int end) {
@@ -104,17 +84,18 @@ final class FixFramer extends ByteToMessageDecoder {
             return NO;
         }
         int end = endOf(TRAILER, in, at + bodyBytes);
-        return end == NOT_YET && hasNextMessage(in, at) ? NO : end;
+        return end == NOT_YET && hasEndedEarly(in, at + 1) ? NO : end;
     }
 
-    /** A BodyLength that is too high must not hold up the messages that follow. */
-    private static boolean hasNextMessage(ByteBuf in, int body) {
-        for (int at = body; at < in.writerIndex(); at++) {
-            if (endOf(START, in, at) >= 0 || endOf(LATER_START, in, at) >= 0) {
-                return endOf(TRAILER, in, at - TRAILER.length()) == at
-                        && !DATA_LENGTH
-                                .matcher(in.toString(body, at - body, StandardCharsets.ISO_8859_1))
-                                .find();
+    /**
+     * Whether its fields have led to a CheckSum, which in a well-formed message they do only at its end. A BodyLength that is too high must
+     * not hold up the messages that follow.
+     */
+    private static boolean hasEndedEarly(ByteBuf in, int body) {
+        Fields fields = Fields.ofStart(in.toString(body, in.writerIndex() - body, StandardCharsets.ISO_8859_1));
+        while (fields.next() && !fields.hasOverrun() && fields.tag() != BeginString.FIELD) {
+            if (fields.tag() == CheckSum.FIELD) {
+                return fields.fault() == null && endOf(START, in, body + fields.nextAt()) >= 0;
             }
         }
         return false;

@@ -8,7 +8,6 @@ import quickfix.FieldException;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectDataFormat;
 import quickfix.IncorrectTagValue;
-import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.Session;
 import quickfix.field.EncryptMethod;
@@ -53,8 +52,8 @@ final class Logon {
     /** Whether a Logout can be addressed to the sender of this message. */
     static boolean hasCompIds(String text) {
         String id = "[ -~]{1," + OrderEntry.MAX_ID_CHARS + "}";
-        return Engine.field(text, SenderCompID.FIELD).matches(id)
-                && Engine.field(text, TargetCompID.FIELD).matches(id);
+        return Fields.first(text, SenderCompID.FIELD).matches(id)
+                && Fields.first(text, TargetCompID.FIELD).matches(id);
     }
 
     /** It came between the two Unix times. Throws {@link MalformedException} with the cause of its refusal. */
@@ -73,8 +72,9 @@ final class Logon {
                 "TestMessageIndicator is Y, but this is a production session, whose orders trade");
         require(logon.field(EncryptMethod.FIELD).matches("0+"), "EncryptMethod must be 0; TLS encrypts the connection");
         require(!logon.asks(PossDupFlag.FIELD), "a Logon is never resent, so it has no PossDupFlag");
+        require(Parser.hasChecksum(text), "the Logon is garbled");
         try {
-            Message message = new Message(text, Dictionary.FIX44);
+            Message message = Parser.parse(text);
             Dictionary.FIX44.validate(message);
             require(
                     !logon.resets() || message.getHeader().getInt(MsgSeqNum.FIELD) == 1,
@@ -89,9 +89,6 @@ final class Logon {
                     sentMs > earliestMs - TOO_FAR_MS && sentMs < latestMs + TOO_FAR_MS,
                     "SendingTime is over " + Session.DEFAULT_MAX_LATENCY + " s from the gateway's time, "
                             + Timestamps.text(latestMs));
-        } catch (InvalidMessage e) {
-            // Its text repeats the message, with the key.
-            throw new MalformedException("the Logon is garbled");
         } catch (FieldException | FieldNotFound | IncorrectDataFormat | IncorrectTagValue e) {
             throw new MalformedException("the Logon is invalid: " + e.getMessage());
         }
@@ -132,7 +129,7 @@ final class Logon {
     }
 
     private String field(int tag) {
-        return Engine.field(text, tag);
+        return Fields.first(text, tag);
     }
 
     private static void require(boolean condition, String rule) {

@@ -405,8 +405,8 @@ final class SessionStore implements MessageStore {
         unconfirmed.forEachThrough(indexBase, stored -> {
             long index = stored.key();
             String message = textOf(stored.value());
-            long base = Engine.field(message, PossResend.FIELD).equals("Y")
-                    ? index - Integer.parseInt(Engine.field(message, MsgSeqNum.FIELD))
+            long base = Fields.first(message, PossResend.FIELD).equals("Y")
+                    ? index - Integer.parseInt(Fields.first(message, MsgSeqNum.FIELD))
                     : -1;
             repeatsByBase.computeIfAbsent(base, unused -> new ArrayList<>()).add(index);
         });
@@ -415,7 +415,7 @@ final class SessionStore implements MessageStore {
     }
 
     private static String typeOf(String message) {
-        return Engine.field(message, MsgType.FIELD);
+        return Fields.first(message, MsgType.FIELD);
     }
 
     private byte[] drop(long index) {

@@ -1,5 +1,10 @@
 package io.kestrel.fix;
 
+import static io.kestrel.fix.Fields.END;
+import static io.kestrel.fix.Fields.FIRST_USER_TAG;
+import static io.kestrel.fix.Fields.TRAILER_CHARS;
+import static io.kestrel.fix.Fields.number;
+
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +24,8 @@ import quickfix.field.TargetSubID;
  * declines goes to the library. Its tables come from the library's dictionary. See journal/text-order-entry.md.
  */
 final class UsualOrders {
-    private static final char END = '\u0001';
     private static final String START = FixFramer.BEGIN_STRING + "9=";
-    private static final int TRAILER_CHARS = "10=000|".length();
     private static final int DICTIONARY_TAGS = 1_000;
-    private static final int FIRST_USER_TAG = 5_000;
-    private static final int MOST_DIGITS = 9;
     private static final String TYPES =
             MsgType.ORDER_SINGLE + MsgType.ORDER_CANCEL_REQUEST + MsgType.ORDER_CANCEL_REPLACE_REQUEST;
     private static final Set<Integer> HEADER = Set.of(
@@ -79,6 +80,7 @@ final class UsualOrders {
     /** Makes the tables, which takes too long for a loop. */
     static void load() {}
 
+    /** The message {@link Parser#hasChecksum has its CheckSum}. */
     static @Nullable Order read(String text) {
         int lengthEnd = text.startsWith(START) ? text.indexOf(END, START.length()) : -1;
         int typeAt = lengthEnd + "|35=".length();
@@ -87,8 +89,7 @@ final class UsualOrders {
                 || typeAt + 2 > trailer
                 || number(text, START.length(), lengthEnd) != trailer - lengthEnd - 1
                 || !text.startsWith("35=", lengthEnd + 1)
-                || text.charAt(typeAt + 1) != END
-                || !hasChecksum(text, trailer)) {
+                || text.charAt(typeAt + 1) != END) {
             return null;
         }
         int type = TYPES.indexOf(text.charAt(typeAt));
@@ -102,12 +103,13 @@ final class UsualOrders {
         int sequence = 0;
         long sentMs = 0;
         boolean inHeader = true;
-        for (int at = start; at < trailer; ) {
-            int value = text.indexOf('=', at) + 1;
-            int end = text.indexOf(END, value);
-            int tag = number(text, at, value - 1);
+        for (Fields each = Fields.of(text, start); each.nextAt() < trailer && each.next(); ) {
+            int value = each.valueAt();
+            int end = each.nextAt() - 1;
+            int tag = each.tag();
             Rule rule = tag >= FIRST_USER_TAG ? USER_DEFINED : tag > 0 && tag < DICTIONARY_TAGS ? rules[tag] : null;
             if (rule == null
+                    || each.fault() != null
                     || (rule.inHeader && !inHeader)
                     || fields.isSetField(tag)
                     || !fits(rule, text, value, end)) {
@@ -121,7 +123,6 @@ final class UsualOrders {
             fields.add(tag, value, end);
             inHeader = rule.inHeader;
             missing -= rule.required ? 1 : 0;
-            at = end + 1;
         }
         return missing == 0 ? new Order(sequence, sentMs, fields) : null;
     }
@@ -136,16 +137,6 @@ final class UsualOrders {
         };
     }
 
-    private static boolean hasChecksum(String text, int trailer) {
-        int sum = 0;
-        for (int at = 0; at < trailer; at++) {
-            sum += text.charAt(at);
-        }
-        return text.startsWith("\u000110=", trailer - 1)
-                && number(text, trailer + "10=".length(), text.length() - 1) == (sum & 0xFF)
-                && text.charAt(text.length() - 1) == END;
-    }
-
     private static boolean isDecimal(String text, int start, int end) {
         int points = 0;
         for (int at = start; at < end; at++) {
@@ -153,16 +144,6 @@ final class UsualOrders {
             points += next == '.' ? 1 : next < '0' || next > '9' ? 2 : 0;
         }
         return points < 2 && end - start > points;
-    }
-
-    /** Negative unless it is a few digits. */
-    private static int number(String text, int start, int end) {
-        int number = end > start && end - start <= MOST_DIGITS ? 0 : -1;
-        for (int at = start; at < end && number >= 0; at++) {
-            int digit = text.charAt(at) - '0';
-            number = digit < 0 || digit > 9 ? -1 : 10 * number + digit;
-        }
-        return number;
     }
 
     private static @Nullable Form formOf(int tag) {

@@ -201,8 +201,8 @@ class EngineTest {
         String stored = sent();
         stepMs = -20_000;
         String again = engine.asDuplicate(stored);
-        assertThat(Engine.field(again, SendingTime.FIELD)).isEqualTo("20200202-11:59:40.000");
-        assertThat(Engine.field(again, OrigSendingTime.FIELD)).isEqualTo("20200202-11:59:40.000");
+        assertThat(Fields.first(again, SendingTime.FIELD)).isEqualTo("20200202-11:59:40.000");
+        assertThat(Fields.first(again, OrigSendingTime.FIELD)).isEqualTo("20200202-11:59:40.000");
     }
 
     @Test

@@ -54,16 +54,6 @@ class FixFramerTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {5, 44, 46})
-    void aGarbledMessageWithADataFieldEndsTheConnectionBeforeWhatItQuotesIsTaken(int bodyLength) {
-        String stream = "8=FIX.4.4|9=" + bodyLength + "|35=3|354=26|355=" + GOOD + "|x|10=000|" + GOOD;
-        for (int readBytes = 1; readBytes < 90; readBytes++) {
-            int each = readBytes;
-            assertThatThrownBy(() -> cut(stream, each)).rootCause().hasMessageContaining("has a data field");
-        }
-    }
-
     @Test
     void aBodyLengthOverTheLimitEndsTheConnection() {
         assertThatThrownBy(() -> cut("8=FIX.4.4|9=4097|", 100)).hasRootCauseMessage("BodyLength must be at most 4096");

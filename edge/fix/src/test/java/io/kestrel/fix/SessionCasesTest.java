@@ -69,15 +69,9 @@ class SessionCasesTest {
 
     /** Each has the right CheckSum and BodyLength, unless it names one. */
     @ParameterizedTest
-    @ValueSource(strings = {"9=2", "9=900", "10=999", "35 second", "no 35", "no tag"})
-    void cases2d2m2t3bAGarbledMessageIsIgnoredAndAskedForAgain(String fault) {
-        String header = "34=2|49=FIRM|52=" + now(0) + "|56=KESTREL|";
-        String body = switch (fault) {
-            case "35 second" -> header + "35=1|112=lost|";
-            case "no 35" -> header + "112=lost|";
-            case "no tag" -> "35=1|" + header + "lost|112=lost|";
-            default -> "35=1|" + header + "112=lost|";
-        };
+    @ValueSource(strings = {"9=2", "9=900", "10=999"})
+    void cases2d2m3bAGarbledMessageIsIgnoredAndAskedForAgain(String fault) {
+        String body = "35=1|34=2|49=FIRM|52=" + now(0) + "|56=KESTREL|112=lost|";
         receive(framed(body, fault) + Firm.message("0", 3, ""));
 
         expect("35=2 7=2");
@@ -115,6 +109,23 @@ class SessionCasesTest {
     @CsvSource({
         "35=0|43=Y|HEAD, 371=122 373=1",
         "35=*|HEAD, 373=11",
+        "HEAD35=1|112=lost|, 371=35 373=14",
+        "HEAD112=lost|, 371=35 373=14",
+        "35=1|HEADlost|112=lost|, 373=99",
+        "35=1|lost|HEAD112=lost|, 373=99",
+        "35=1|HEAD|112=lost|, 373=99",
+        "35=1|HEAD0112=lost|, 373=99",
+        "35=0|HEAD35=1|, 371=35 373=13",
+        "35=0|HEAD34=9|, 371=34 373=13",
+        "35=H|HEAD11=a|453=x|448=p|55=I1|54=1|, 373=99",
+        "35=3|HEAD45=1|355=note|, 371=354 373=1",
+        "35=3|HEAD45=1|355=note|354=4|, 371=354 373=1",
+        "35=3|HEAD45=1|354=3|355=note|, 371=354 373=5",
+        "35=3|HEAD45=1|354=-4|355=note|, 371=354 373=5",
+        "35=3|HEAD45=1|354=5|355=note|58=a|, 371=354 373=5",
+        "35=3|HEAD45=1|354=11|355=note|, 371=354 373=5",
+        "35=0|HEAD212=1|213=<a/>|, 371=212 373=5",
+        "35=0|HEAD93=1|89=signed|, 371=93 373=5",
         "35=0|HEAD4999=x|, 371=4999 373=0",
         "35=1|HEAD, 371=112 373=1",
         "35=0|HEAD55=I1|, 371=55 373=2",
@@ -232,11 +243,11 @@ class SessionCasesTest {
         assertThat(firm.conversation().store.getNextTargetMsgSeqNum()).isEqualTo(3);
     }
 
-    private static String now(int laterS) {
+    static String now(int laterS) {
         return Timestamps.text(System.currentTimeMillis() + 1_000L * laterS);
     }
 
-    private static String framed(String body, String fault) {
+    static String framed(String body, String fault) {
         String start = "8=FIX.4.4|" + (fault.startsWith("9=") ? fault : "9=" + body.length()) + "|" + body;
         int sum = start.replace('|', '\u0001').chars().sum() & 0xFF;
         return start + (fault.startsWith("10=") ? fault : "10=%03d".formatted(sum)) + "|";

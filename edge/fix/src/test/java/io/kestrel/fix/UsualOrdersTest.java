@@ -61,7 +61,7 @@ class UsualOrdersTest {
         int usual = 0;
         for (int round = 0; round < 300_000; round++) {
             String text = damaged();
-            UsualOrders.Order order = UsualOrders.read(text);
+            UsualOrders.Order order = Parser.hasChecksum(text) ? UsualOrders.read(text) : null;
             if (order == null) {
                 continue;
             }
