@@ -26,3 +26,24 @@ Other garbled messages are still ignored.
 **Left.** A data field with a firm's own tag is not known as one. Nor is one whose length tag is itself among the damaged bytes.
 
 **Tests.** `FixFramerTest`: the last case of `theseAreMessages`, and `aGarbledMessageWithADataField...`. All four failed without the fix.
+
+## The rest: a firm's own data fields, and damaged tags
+
+A model that tested keys and gateways showed what was left on real processes, in three forms. One needed no damage, only a message in two reads. The list of 16 tags was a guard, and any list has this hole: once a frame is lost, nothing in the bytes says where the next one starts.
+
+**Fix.** The firm says where. Behind garbled bytes that have any field beyond those of a plain session message, nothing counts until the firm has answered a TestRequest with a random ID (`GarbledBytes`). Quoted text was written before that ID existed. The answer shows the gap, and the firm resends.
+This covers a wrong CheckSum too, since a BodyLength that is too low can end at a quoted trailer. The connection is no longer closed.
+
+The framer still stops waiting for a BodyLength that is too high, once the fields lead to a CheckSum with a new start behind it. That is now only a matter of time: if it guesses wrongly, the message is garbled, and is asked for.
+
+| Option that lost | Why |
+| --- | --- |
+| Close the connection behind any unknown tag | It sets off cancel-on-disconnect for firms whose garbled messages are ignored today. And Text with a separator in it quotes as well as a data field |
+| Ask the TestRequest behind any garbled byte | A firm that ends each message with a line end would never get one through |
+| Always wait for the BodyLength | A quiet firm would be timed out for one bad message |
+
+**A firm's own data field** cannot be told from a number that is followed by a text. If the number, taken as a length, ends at a separator and takes in anything but further ignored fields, the message has two readings, and gets a Reject.
+
+**Cost.** A garbled order takes one more round trip, and the messages behind it are resent. An order such as `5001=7|5002=ab|59=3|`, where that fit is chance, is now rejected.
+
+**Tests.** `ExactOrdersTest`, with 600 seeded cases of data, damage and splits. It replaces `FixFramerTest.aGarbledMessageWithADataField...`, which demanded the close: it demands that the quoted order is never entered, and also that the real one is.
