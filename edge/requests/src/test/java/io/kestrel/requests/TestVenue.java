@@ -166,6 +166,14 @@ final class TestVenue {
         return account * 100;
     }
 
+    OmsReply.Date date() {
+        return new OmsReply.Date(timeMs, "");
+    }
+
+    OmsMachine oms(int group) {
+        return oms.get(group - 1);
+    }
+
     Kept stream(String name) {
         return streams.computeIfAbsent(name, unused -> new Kept());
     }

@@ -156,6 +156,8 @@ public final class OmsProgram implements Program {
             shared.onCommand(call, command, answer);
         } else if (Codec.isOfKind(command, OmsCall.TellReturns.class)) {
             replied.accept(Upkeep.NOTHING);
+        } else if (Codec.isOfKind(command, OmsCall.GetDate.class)) {
+            closings.tellDate(machine(), replied);
         } else if (Codec.isOfKind(command, OmsCall.CloseDays.class)) {
             closings.close(machine(), (OmsCall.CloseDays) OmsCall.CODEC.decode(command), replied);
         } else {
@@ -271,11 +273,11 @@ public final class OmsProgram implements Program {
     }
 
     @Override
-    public void revokeIfLost(LogCommand.Revoke revoke) {
-        if (!machine().isRevoked(revoke.key())) {
-            OmsCall call = new OmsCall.Admin(revoke.by(), new OmsChange.Revoke(revoke.key()));
-            node.proposer().propose(new LogCommand.Call(OmsCall.CODEC.encode(call)), applied -> {});
-        }
+    public Optional<LogCommand> revocationIfLost(LogCommand.Revoke revoke) {
+        OmsCall call = new OmsCall.Admin(revoke.by(), new OmsChange.Revoke(revoke.key()));
+        return machine().isRevoked(revoke.key())
+                ? Optional.empty()
+                : Optional.of(new LogCommand.Call(OmsCall.CODEC.encode(call)));
     }
 
     /** The lists are the copies of the bus groups' consumers. */
