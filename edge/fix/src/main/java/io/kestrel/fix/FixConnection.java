@@ -63,6 +63,9 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     /** The logon is answered after this report, the last that an earlier gateway can have sent ahead. */
     private long replayThrough;
 
+    /** Since the trader was last sent anything. Negative until it has been. */
+    private int silentTicks = -1;
+
     private boolean open;
     private boolean parting;
     private boolean turnPlanned;
@@ -122,6 +125,11 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         } else {
             load(new TraderMessage.LoggedOn(loggedOn.lastRequest(), asked.lastReport(), asked.streamId()));
         }
+    }
+
+    @Override
+    public boolean hasAnsweredLogon() {
+        return silentTicks >= 0;
     }
 
     @Override
@@ -283,8 +291,18 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         conversation().onStreamId(session().streamId());
         conversation().tick();
         conversation().engine().tick(hasWaitingMessages());
+        noteSilence();
         serveSoon();
         tickLater();
+    }
+
+    /** A Heartbeat needs a saved sequence number. Engines give up after two silent intervals or more. */
+    private void noteSilence() {
+        if (hasAnsweredLogon()
+                && ++silentTicks * TICK_NS >= TimeUnit.MILLISECONDS.toNanos(logon().heartbeatMs()) * 3 / 2
+                && conversation().outbox.awaitsSave()) {
+            session().onSilenced();
+        }
     }
 
     @Override
@@ -362,6 +380,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         }
         room.hold(conversation().bytes());
         if (conversation().store.getNextSenderMsgSeqNum() > LAST_SEQUENCE) {
+            session().onSilenced();
             outbox.disconnect();
         }
         if (outbox.isDisconnected() && outbox.isEmpty()) {
@@ -493,6 +512,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
 
     private void writeText(String text) {
         if (!text.isEmpty()) {
+            silentTicks = 0;
             output(text.length()).writeCharSequence(text, StandardCharsets.ISO_8859_1);
         }
     }

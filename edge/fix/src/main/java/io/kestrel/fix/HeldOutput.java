@@ -85,6 +85,11 @@ final class HeldOutput implements Responder {
         return disconnected;
     }
 
+    /** Whether the next message waits for order management, and not for the trader to read. */
+    boolean awaitsSave() {
+        return !messages.isEmpty() && !sessionNotes.isSaved(messages.element().save());
+    }
+
     boolean isEmpty() {
         return messages.isEmpty() && requests.isEmpty();
     }

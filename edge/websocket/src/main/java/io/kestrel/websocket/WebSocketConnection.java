@@ -29,6 +29,8 @@ import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one WebSocket's messages into calls of its session, and back. */
@@ -36,6 +38,10 @@ final class WebSocketConnection extends TextConnection<JsonFields>
         implements WebSocketServer.Controls, MarketData.Outlet, BrokerPort {
     /** Further messages wait, as they do while the trader is not read. */
     private static final int MOST_UNANSWERED = 256;
+
+    private static final int MOST_UNDECIDED = 4 * MOST_UNANSWERED;
+    private static final TraderMessage.Closed UNDECIDED = new TraderMessage.Closed(
+            CloseCause.UNAVAILABLE, "some requests have no final answer; send them again on a new connection");
 
     private final Report report = new Report();
     private final JsonMessage reportText = new JsonMessage("");
@@ -60,6 +66,9 @@ final class WebSocketConnection extends TextConnection<JsonFields>
 
     /** A shared account's requests that have no answer yet. */
     private int unanswered;
+
+    /** Those whose latest answer was not final. Once it is full it stays so, since it may then lack some. */
+    private final Set<RequestId> undecided = new HashSet<>();
 
     WebSocketConnection(TextServer server, MarketData market, Channel channel) {
         super(server, channel);
@@ -178,6 +187,11 @@ final class WebSocketConnection extends TextConnection<JsonFields>
     }
 
     @Override
+    public boolean hasAnsweredLogon() {
+        return replies != null;
+    }
+
+    @Override
     protected boolean isReady() {
         return replies != null && unanswered < MOST_UNANSWERED;
     }
@@ -271,13 +285,15 @@ final class WebSocketConnection extends TextConnection<JsonFields>
     }
 
     @Override
-    protected void onClose(TraderMessage.Closed closed) {
+    protected void onClose(TraderMessage.Closed cause) {
         if (subscriptions != null) {
             subscriptions.close();
         }
-        if (closeStatus != 0 && hasFinished()) {
+        boolean finished = closeStatus != 0 && hasFinished();
+        if (finished && undecided.isEmpty()) {
             write(new CloseWebSocketFrame(closeStatus, ""));
         } else if (upgraded) {
+            TraderMessage.Closed closed = finished ? UNDECIDED : cause;
             send(new JsonMessage("closed")
                     .put("cause", closed.cause())
                     .put("retry", closed.cause().isRetryable())
@@ -296,6 +312,11 @@ final class WebSocketConnection extends TextConnection<JsonFields>
         unanswered++;
         session().submit(request, answer -> {
             unanswered--;
+            if (undecided.size() < MOST_UNDECIDED && answer.isFinal()) {
+                undecided.remove(id);
+            } else if (undecided.size() < MOST_UNDECIDED) {
+                undecided.add(id);
+            }
             send(SharedJson.answer(id, answer));
             serveSoon();
         });

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Trader;
 import io.kestrel.client.TraderListener;
 import io.kestrel.client.TraderOptions;
+import io.kestrel.protocol.AccountRange;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.TimeInForce;
+import io.kestrel.protocol.shared.RequestId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -21,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** In each test a trader with a resting order sends a burst, then cancels, and closes without waiting for an answer. */
 class CleanCloseTest extends SharedVenue {
     private static final int BURST = 3_000;
+    private static final int SHARED = 21;
 
     @Override
     int gateways() {
@@ -97,6 +102,36 @@ class CleanCloseTest extends SharedVenue {
 
             assertThat(socket.next()).contains("\"closed\"", "malformed");
             assertThat(socket.nextFrame().status()).isEqualTo(1011);
+        }
+    }
+
+    @Test
+    void aSharedSessionsCloseIsNormalOnlyIfEveryRequestHasAFinalAnswer() throws IOException {
+        venue.cluster.venue().holderOf(1).change(new OmsChange.AddAccounts(new AccountRange(SHARED, SHARED, 1)));
+        venue.cluster.venue().holderOf(SHARED).change(new OmsChange.SetShared(SHARED, true, false));
+
+        assertThat(closeAfterSharedCancelAll(0)).isEqualTo(1000);
+        assertThat(closeAfterSharedCancelAll(3_600_000)).isEqualTo(1011);
+    }
+
+    /** Sends it until its answer does not depend on the machine's speed, and returns the status of the gateway's Close frame. */
+    private int closeAfterSharedCancelAll(long aheadMs) throws IOException {
+        RequestId id = RequestId.at(System.currentTimeMillis() + aheadMs, new SplittableRandom(1));
+        try (BurstSocket socket = BurstSocket.logOn(venue.cluster, SHARED, "'heartbeat_ms':300000,'shared':true")) {
+            String message = "";
+            while (!message.contains("\"final\":true") && !message.contains("too_early")) {
+                socket.send(BurstSocket.frames(List.of("{'type':'cancel_all','client_order_id':'" + id + "'}")));
+                do {
+                    message = socket.next();
+                } while (!message.contains("\"answer\""));
+            }
+            socket.send(BurstSocket.frame(BurstSocket.CLOSE, new byte[0]));
+
+            BurstSocket.Frame frame = socket.nextFrame();
+            while (frame.opcode() != BurstSocket.CLOSE) {
+                frame = socket.nextFrame();
+            }
+            return frame.status();
         }
     }
 

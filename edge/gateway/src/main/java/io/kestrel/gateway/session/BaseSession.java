@@ -112,7 +112,7 @@ public abstract sealed class BaseSession permits Session, RangeSession {
     abstract void start();
 
     /** Lets go of all that it holds. */
-    abstract void release();
+    abstract void release(CloseCause cause);
 
     final void open() {
         sessions.traffic.onOpen();
@@ -132,7 +132,7 @@ public abstract sealed class BaseSession permits Session, RangeSession {
             cancelDeadline();
             sessions.traffic.onClose(cause);
             try {
-                release();
+                release(cause);
             } catch (RuntimeException fault) {
                 // Its orders might never be cancelled. If the process stops, its lease lapses.
                 throw new AssertionError("cannot let go of a session of " + identity, fault);

@@ -16,9 +16,7 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -30,17 +28,13 @@ final class OmsGroup {
      */
     private static final long OUT_OF_SIGHT_NS = 2_600_000_000L;
 
-    private static final long LEASE_NS = TimeUnit.MILLISECONDS.toNanos(Submission.LEASE_MS);
-
-    /** A session that this gateway has closed, and whose trader may return until {@link #inSightNs} is {@code dueNs}. */
-    private record Absent(int account, long token, long dueNs) {}
-
     final int number;
     final Submitter submitter;
     final SharedSubmitter shared;
     final ReportSource source;
     final ReportFeed feed;
     final CatchUp catchUp;
+    final GracePeriods gracePeriods;
     final Listings listings = new Listings(this::call);
     final TraderQueries queries = new TraderQueries(this);
 
@@ -48,12 +42,7 @@ final class OmsGroup {
     private final Caller caller;
     private final Lease lease;
     private final Saves saves;
-    private final ArrayDeque<Absent> absent = new ArrayDeque<>();
     private long ledNs;
-    private long polledNs;
-
-    /** For how long a leader has been in sight, in all. Nobody can log on without one. */
-    private long inSightNs;
 
     OmsGroup(Platform platform, ClusterConfig config, int number, Key nodeKey) {
         this.number = number;
@@ -79,8 +68,8 @@ final class OmsGroup {
         submitter.onStartingOver(feed::abandonIfFollowing);
         this.catchUp = new CatchUp(platform, feed, source);
         this.ledNs = platform.nanoTime();
-        this.polledNs = ledNs;
         this.lease = new Lease(platform.random().nextLong(), submitter, this::call, ledNs);
+        this.gracePeriods = new GracePeriods(lease, ledNs);
     }
 
     void logIn(
@@ -108,12 +97,7 @@ final class OmsGroup {
     }
 
     void logOut(int account, long token) {
-        Submission.disconnect(submitter.control(), account, token);
-        lease.onLogOut(account, token);
-    }
-
-    void logOutAfterLease(int account, long token) {
-        absent.add(new Absent(account, token, inSightNs + LEASE_NS));
+        lease.logOut(account, token);
     }
 
     boolean isHeldUp() {
@@ -168,16 +152,11 @@ final class OmsGroup {
         source.poll(nowNs);
         if (submitter.isInSight()) {
             ledNs = nowNs;
-            inSightNs += nowNs - polledNs;
         } else if (nowNs - ledNs > OUT_OF_SIGHT_NS) {
             ledNs = nowNs;
             feed.abandon("this gateway sees no leader of " + name);
         }
-        polledNs = nowNs;
-        while (!absent.isEmpty() && absent.element().dueNs <= inSightNs) {
-            Absent gone = absent.remove();
-            logOut(gone.account, gone.token);
-        }
+        gracePeriods.poll(nowNs, submitter.isInSight() && feed.isFollowing(), submitter.everConfirmedBytes());
         lease.poll(nowNs);
         submitter.poll(nowNs);
     }

@@ -200,7 +200,7 @@ public final class RangeSession extends BaseSession {
     }
 
     @Override
-    void release() {
+    void release(CloseCause cause) {
         sessions.ranges.forget(this);
         callCancels.forEach(Runnable::run);
         legs.forEach(Leg::close);

@@ -71,6 +71,10 @@ final class ReportFeed implements Reading.Sink {
         return lastId;
     }
 
+    boolean isFollowing() {
+        return state == State.FOLLOWING;
+    }
+
     long lastIdBefore(long thenNs) {
         return history.lastIdBefore(thenNs);
     }
@@ -157,7 +161,7 @@ final class ReportFeed implements Reading.Sink {
         for (Session each = sessions.get(account); each != null; each = each.older) {
             Session session = each;
             if (hearsEarly(session)
-                    && session.isLoggedOn()
+                    && session.hasAnsweredLogon()
                     && !session.closed
                     && session.port.queuedBytes() <= Sessions.LEAST_QUEUED_BYTES) {
                 session.guard(() -> session.port.send(answer));
@@ -172,7 +176,7 @@ final class ReportFeed implements Reading.Sink {
     }
 
     private void closeAll(String cause) {
-        all().forEach(session -> session.closeForReturn(cause));
+        all().forEach(session -> session.close(CloseCause.UNAVAILABLE, cause));
         List.copyOf(brokersByHandle.values()).forEach(leg -> leg.session.close(CloseCause.UNAVAILABLE, cause));
     }
 

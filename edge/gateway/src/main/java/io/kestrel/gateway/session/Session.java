@@ -25,7 +25,6 @@ import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.shared.SharedAnswer;
 import io.kestrel.protocol.shared.SharedRequest;
 import io.kestrel.protocol.shared.TradeKey;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -54,13 +53,13 @@ public final class Session extends BaseSession {
     private final int options;
     private final Set<Long> calls = new TreeSet<>();
     private final @Nullable Watch watch;
+    private final Logout logout = new Logout(this);
     private int account;
     private @Nullable OmsGroup group;
     private TraderQueries.@Nullable Asker asker;
     private Submitter.@Nullable Lane lane;
     private @Nullable Delivery delivery;
 
-    private boolean loginSent;
     private boolean loggedOn;
     private boolean inheritsProtection;
     private boolean heldByBroker;
@@ -103,6 +102,15 @@ public final class Session extends BaseSession {
     @Override
     public boolean isLoggedOn() {
         return loggedOn;
+    }
+
+    boolean hasAnsweredLogon() {
+        return loggedOn && port.hasAnsweredLogon();
+    }
+
+    /** For a port that cannot send its heartbeats, through no fault of the trader's. Call it for as long as that lasts. */
+    public void onSilenced() {
+        logout.onSilenced();
     }
 
     @Override
@@ -292,10 +300,9 @@ public final class Session extends BaseSession {
     public void expectFinish() {
         if (stage == Stage.OPEN && !closed) {
             stage = Stage.LEAVING;
+            logout.onLeaving();
             setDeadline(TimeUnit.MILLISECONDS.toNanos(TraderSession.CANCEL_DELAY_MS), () -> {
-                if (loginSent) {
-                    call(new OmsCall.Tick(0, List.of(new OmsCall.Departure(account, logon.token()))), done -> {});
-                }
+                logout.sendAhead();
                 limitFinish();
             });
         }
@@ -312,7 +319,7 @@ public final class Session extends BaseSession {
         }
         expectFinish();
         boolean kept = lane.whenEmpty(() -> {
-            logOut();
+            logout.send();
             stage = Stage.AWAITING_ANSWERS;
             if (!listens || appliedRequest() >= lastRequest) {
                 closeAsFinished();
@@ -320,13 +327,6 @@ public final class Session extends BaseSession {
         });
         if (!kept) {
             close(CloseCause.UNAVAILABLE, "this gateway holds too many requests of traders who have left");
-        }
-    }
-
-    private void logOut() {
-        if (loginSent) {
-            loginSent = false;
-            requireNonNull(group).logOut(account, logon.token());
         }
     }
 
@@ -347,22 +347,12 @@ public final class Session extends BaseSession {
     void sendAway(long nowNs, String cause) {
         if (!closed) {
             share().onSentAway(nowNs);
-            closeForReturn(cause);
+            close(CloseCause.UNAVAILABLE, cause);
         }
-    }
-
-    /** To cancel-on-disconnect this is like the gateway's death: the orders stay if the trader is back within a lease's time. */
-    void closeForReturn(String cause) {
-        // A watcher has no login, and its token may be a trader's.
-        if (loginSent && stage == Stage.OPEN) {
-            loginSent = false;
-            requireNonNull(group).logOutAfterLease(account, logon.token());
-        }
-        close(CloseCause.UNAVAILABLE, cause);
     }
 
     @Override
-    void release() {
+    void release(CloseCause cause) {
         sessions.traffic.stopTiming(this);
         sessions.placement.forget(this);
         sessions.relief.sessions.remove(this);
@@ -378,7 +368,7 @@ public final class Session extends BaseSession {
         if (group != null) {
             calls.forEach(group::cancel);
             group.feed.remove(this);
-            logOut();
+            logout.onClose(cause);
         }
     }
 
@@ -425,7 +415,7 @@ public final class Session extends BaseSession {
         if (watch != null) {
             watch.ask();
         } else if (!closed) {
-            loginSent = true;
+            logout.onLogin(requireNonNull(group));
             loginReign = requireNonNull(group).submitter.clock.reign();
             requireNonNull(group)
                     .logIn(
@@ -517,7 +507,7 @@ public final class Session extends BaseSession {
             if (delivery != null) {
                 end(Outcome.FENCED);
             }
-        } else if (delivery == null && loginSent) {
+        } else if (delivery == null && logout.isOwed()) {
             inheritsProtection = report.inheritsProtection;
             begin(report.session, new Point(report.lastRequest, report.lastReport, streamId));
         }
@@ -563,6 +553,11 @@ public final class Session extends BaseSession {
     }
 
     void end(Outcome outcome) {
+        if (outcome == Outcome.TOO_OLD && delivery != null) {
+            // A copy of the login may be refused after another has been accepted.
+            return;
+        }
+        logout.onShutOut();
         if (outcome == Submission.RETIRED_SECRET) {
             close(CloseCause.NOT_ALLOWED, KeyCheck.RETIRED);
             return;
@@ -583,12 +578,8 @@ public final class Session extends BaseSession {
                         "a later logon has taken over account " + account
                                 + " or reused its token, or the venue has been"
                                 + " recovered and cannot tell. Only a logon that takes over gets in, and none while a broker holds the account");
-            case TOO_OLD -> {
-                // A copy of the login may be refused after another has been accepted.
-                if (delivery == null) {
-                    close(CloseCause.UNAVAILABLE, "another client logged on while this logon waited; send it again");
-                }
-            }
+            case TOO_OLD ->
+                close(CloseCause.UNAVAILABLE, "another client logged on while this logon waited; send it again");
             case REVOKED_KEY -> close(CloseCause.REVOKED_KEY, "the key has been revoked");
             case UNKNOWN_ACCOUNT -> close(CloseCause.UNKNOWN_ACCOUNT, "there is no account " + account);
             default -> close(CloseCause.UNAVAILABLE, "order management ended the session: " + outcome.label());

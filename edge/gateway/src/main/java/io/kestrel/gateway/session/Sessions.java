@@ -49,11 +49,17 @@ public final class Sessions {
     private int longQueues;
     private long polledNs;
 
+    /** The longest recent time between two polls, and its end. */
+    private long pauseNs;
+
+    private long pauseEndNs;
+
     public Sessions(Platform platform, ClusterConfig config, Key nodeKey) {
         this.platform = platform;
         this.traffic = new Traffic(platform);
         this.nodeKey = nodeKey;
         this.polledNs = platform.nanoTime();
+        this.pauseEndNs = polledNs;
         this.tuning = config.tuning();
         this.relief = new Relief(platform, nodeKey);
         this.ranges = new RangePlacement(platform, groups, placement);
@@ -141,6 +147,10 @@ public final class Sessions {
 
     /** Sends what the sessions were given in this cycle, and returns whether work is left. */
     public boolean poll(long nowNs) {
+        if (nowNs - polledNs >= Math.min(pauseNs, Logout.NOTICED_PAUSE_NS) || nowNs - pauseEndNs > Logout.RECENT_NS) {
+            pauseNs = nowNs - polledNs;
+            pauseEndNs = nowNs;
+        }
         polledNs = nowNs;
         relief.poll(nowNs);
         boolean more = timers.poll(nowNs);
@@ -151,7 +161,7 @@ public final class Sessions {
     }
 
     /** Logs an exception in the work for one connection, and returns what to tell its trader. */
-    public String logFault(Object who, RuntimeException fault) {
+    public String logFault(Object who, Throwable fault) {
         platform.log("closing the connection of " + who + ": it caused " + fault + " at "
                 + Arrays.stream(fault.getStackTrace()).limit(5).toList());
         return "the gateway failed while it served this connection; its log has the cause";
@@ -159,6 +169,11 @@ public final class Sessions {
 
     long polledNs() {
         return polledNs;
+    }
+
+    /** For how long this loop has lately sent nothing to anybody. Input is read before the poll that follows a pause. */
+    long recentPauseNs() {
+        return Math.max(pauseNs, platform.nanoTime() - polledNs);
     }
 
     AccountShare shareOf(int account) {

@@ -21,6 +21,12 @@ public interface TraderPort extends Pausable {
      * @param asked where the logon asked them to start
      */
     void onLoggedOn(TraderMessage.LoggedOn loggedOn, ReportCursor asked);
+
+    /** After {@link #onLoggedOn}, whether the trader has been told. A format may have more to learn first. */
+    default boolean hasAnsweredLogon() {
+        return true;
+    }
+
     /**
      * Sends a report.
      *

@@ -24,6 +24,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.CodecException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -519,8 +520,10 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
         if (root instanceof IOException) {
             // Past the codecs, which would first wait to say goodbye.
             context.pipeline().firstContext().close();
-        } else {
+        } else if (session == null || root instanceof MalformedException || root instanceof CodecException) {
             endLater(CloseCause.MALFORMED, String.valueOf(root.getMessage()));
+        } else {
+            endLater(CloseCause.UNAVAILABLE, server.sessions().logFault(channel.remoteAddress(), root));
         }
     }
 
@@ -542,6 +545,9 @@ public abstract class TextConnection<M> extends ChannelInboundHandlerAdapter imp
 
     private void takeTurn() {
         if (overflowed) {
+            if (inputEnded && session != null) {
+                session.expectFinish();
+            }
             end(CloseCause.UNAVAILABLE, "too many messages are waiting for their turn");
         } else if (!greeted && leavesUnread(MemoryPool.FLOOR_BYTES)) {
             end(CloseCause.SLOW_READER, "too much is unread before the logon");

@@ -61,10 +61,15 @@ public final class Lease {
         return holders.contains(new Holder(account, token));
     }
 
-    /** Call it once the disconnect has been given to the submitter. */
-    public void onLogOut(int account, long token) {
-        holders.remove(new Holder(account, token));
+    public void logOut(int account, long token) {
+        logOutInTurn(account, token);
         leavers.add(new Leaver(new OmsCall.Departure(account, token)));
+    }
+
+    /** It never goes as a call, and so stays behind the login of a trader that has returned. */
+    public void logOutInTurn(int account, long token) {
+        Submission.disconnect(submitter.control(), account, token);
+        holders.remove(new Holder(account, token));
     }
 
     /** Whether batches had waited for long at the last renewal, with none confirmed. */
