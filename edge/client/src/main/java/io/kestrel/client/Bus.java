@@ -19,6 +19,11 @@ public interface Bus extends AutoCloseable {
         return call(new BusCall.Register(stream, consumer), timeout);
     }
 
+    /** Describes a stream by consumers' names that are no older than this call, as those of a plain description may be. */
+    default BusCall.Cursors describeConfirmed(String stream, Duration timeout) {
+        return call(new BusCall.Describe(stream), timeout);
+    }
+
     /** The ID before the first message after {@code id} that the bus holds: {@code id} itself, unless the bus lacks what follows. */
     default long idBeforeNext(String stream, long id, Duration timeout) {
         return Math.max(

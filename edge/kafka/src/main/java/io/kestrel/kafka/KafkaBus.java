@@ -183,6 +183,12 @@ public final class KafkaBus implements Bus {
         throw new NoOtherCase(call);
     }
 
+    @Override
+    public BusCall.Cursors describeConfirmed(String stream, Duration timeout) {
+        var unused = landmarksOf(stream);
+        return consumers.describeConfirmed(stream, timeout);
+    }
+
     /** A repair or a restore can leave its gap in the middle of what Kafka holds. */
     @Override
     public long idBeforeNext(String stream, long id, Duration timeout) {

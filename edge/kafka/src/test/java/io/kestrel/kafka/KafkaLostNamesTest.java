@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.StreamConsumer;
 import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.kafka.topic.CompactedTable;
@@ -50,6 +51,24 @@ class KafkaLostNamesTest extends LoneBrokerScenario {
                         new BusCall.Cursor("reused", 0),
                         new BusCall.Cursor("risk", 40),
                         new BusCall.Cursor("unseen", 0));
+    }
+
+    @Test
+    void aConfirmedDescriptionHasANameThatKafkaHasLost() throws IOException {
+        register("old");
+        publishAndStop(1, 100);
+        copyConsumers();
+        register("risk");
+        putBackConsumers();
+
+        try (var keyless = new KafkaBus(settings, List.of(STREAM))) {
+            assertThat(keyless.call(new BusCall.Describe(STREAM), TIMEOUT).consumers())
+                    .hasSize(1);
+            assertThatThrownBy(() -> keyless.describeConfirmed(STREAM, Duration.ofSeconds(1)))
+                    .isInstanceOf(KestrelException.class);
+            leader(2);
+            assertThat(keyless.describeConfirmed(STREAM, TIMEOUT).consumers()).contains(new BusCall.Cursor("risk", 0));
+        }
     }
 
     @Test

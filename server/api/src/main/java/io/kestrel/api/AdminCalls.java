@@ -41,10 +41,10 @@ final class AdminCalls {
 
     List<ApiRoute> routes() {
         return List.of(
-                route("/v1/accounts", AdminCalls::addAccount, "account"),
-                route("/v1/account-mode", this::setMode, "account", "mode"),
+                route("/v1/accounts", judgedAnew(AdminCalls::addAccount), "account"),
+                route("/v1/account-mode", judgedAnew(this::setMode), "account", "mode"),
                 ApiRoute.post("/v1/keys", this::issue, "account", "scope", "serial"),
-                route("/v1/revocations", AdminCalls::revoke, "account", "scope", "serial"),
+                route("/v1/revocations", judgedAnew(AdminCalls::revoke), "account", "scope", "serial"),
                 ApiRoute.post("/v1/busts", this::bust, "trade_id"),
                 route("/v1/transfers", this::transfer, "id", "account", "asset", "amount"));
     }
@@ -58,6 +58,21 @@ final class AdminCalls {
                     }
                 },
                 fields);
+    }
+
+    /** Order management keeps only a transfer's refusal. It judges any other change anew, when there may be room or no rival. */
+    private static BiFunction<Venue, CallFields, JsonNode> judgedAnew(BiFunction<Venue, CallFields, JsonNode> change) {
+        return (venue, fields) -> {
+            try {
+                return change.apply(venue, fields);
+            } catch (OmsClient.Refused e) {
+                throw refusal(e, false);
+            }
+        };
+    }
+
+    private static Refusal refusal(OmsClient.Refused cause, boolean isFinal) {
+        return new Refusal(409, String.valueOf(cause.getMessage())).as("refused", isFinal);
     }
 
     private Cluster admit(@Nullable Key caller) throws IOException {
@@ -75,6 +90,9 @@ final class AdminCalls {
                     .objectNode()
                     .put("trade_id", id.toString())
                     .put("repeated", repeated);
+        } catch (OmsClient.Refused e) {
+            // Otherwise it waits for a settlement, for room or for funds.
+            throw refusal(e, id.generation() != backend.get().cluster.config().generation());
         }
     }
 

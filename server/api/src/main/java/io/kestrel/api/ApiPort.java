@@ -16,11 +16,14 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.DecoderResult;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
@@ -122,7 +125,7 @@ final class ApiPort implements AutoCloseable {
         byAddress.computeIfPresent(address, (same, count) -> count == 1 ? null : count - 1);
     }
 
-    /** The usual one answers by itself and reads on, so a caller that reads nothing could pile up its answers. */
+    /** The usual one answers by itself at once, which a caller would take for the answer to an earlier request. */
     private static final class Bodies extends HttpObjectAggregator {
         Bodies() {
             super(MOST_BODY_BYTES, true);
@@ -130,8 +133,10 @@ final class ApiPort implements AutoCloseable {
 
         @Override
         protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
-            context.writeAndFlush(tooLarge());
-            context.close();
+            var refused = new DefaultFullHttpRequest(oversized.protocolVersion(), HttpMethod.POST, "/");
+            refused.setDecoderResult(
+                    DecoderResult.failure(new Refusal(413, "a body may have " + MOST_BODY_BYTES + " bytes")));
+            context.fireChannelRead(refused);
         }
 
         @Override
@@ -139,13 +144,11 @@ final class ApiPort implements AutoCloseable {
             Object usual = super.newContinueResponse(start, mostBytes, pipeline);
             if (usual instanceof FullHttpResponse refusal && refusal.status().code() >= 400) {
                 refusal.release();
-                return refusal.status().code() == 413 ? tooLarge() : Desk.error(400, "Expect can only be 100-continue");
+                // One that is too large goes to the method above.
+                start.setDecoderResult(DecoderResult.failure(new Refusal(400, "Expect can only be 100-continue")));
+                return null;
             }
             return usual;
-        }
-
-        private static FullHttpResponse tooLarge() {
-            return CrossOrigin.allow(Desk.error(413, "a body may have " + MOST_BODY_BYTES + " bytes"));
         }
     }
 
@@ -183,7 +186,12 @@ final class ApiPort implements AutoCloseable {
             answering = true;
             cancelDeadline();
             boolean keep = HttpUtil.isKeepAlive(request);
-            if (request.decoderResult().isFailure()) {
+            if (request.decoderResult().cause() instanceof Refusal refusal) {
+                send(
+                        context,
+                        CrossOrigin.allow(Desk.error(refusal.status, String.valueOf(refusal.getMessage()))),
+                        false);
+            } else if (request.decoderResult().isFailure()) {
                 send(context, Desk.error(400, "this is not an HTTP request, or its head is too long"), false);
             } else if (!RequestHead.hasSingleHost(request)) {
                 send(context, Desk.error(400, RequestHead.NO_SINGLE_HOST), false);

@@ -3,21 +3,27 @@ package io.kestrel.api;
 import io.kestrel.client.KestrelException;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
+import io.kestrel.protocol.BookCall;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TradeId;
 import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.agrona.DirectBuffer;
 
 /**
  * Where the order-management groups' streams end, for one reading. Only they know: to a ledger, a stalled bus looks like a quiet market.
@@ -31,7 +37,11 @@ final class GroupEnds {
     private final Map<Integer, Recent<Positions>> known = new HashMap<>();
 
     GroupEnds(Cluster cluster) {
-        this(group -> leaderOf(cluster, "oms-" + group).map(Positions::of), Backend.TIMEOUT);
+        this(
+                group -> leaderOf(
+                                cluster, "oms-" + group, OmsCall.CODEC.encode(new OmsCall.GetAssets(Integer.MAX_VALUE)))
+                        .map(Positions::of),
+                Backend.TIMEOUT);
     }
 
     GroupEnds(IntFunction<Optional<Positions>> leaders, Duration patience) {
@@ -107,8 +117,8 @@ final class GroupEnds {
         if (cluster.config().members(group).isEmpty()) {
             return false;
         }
-        NodeStatus leader =
-                leaderOf(cluster, group).orElseThrow(() -> new KestrelException("no leader of " + group + " answers"));
+        NodeStatus leader = leaderOf(cluster, group, BookCall.CODEC.encode(new BookCall.GetLevels(1, true, 1)))
+                .orElseThrow(() -> new KestrelException("no leader of " + group + " answers"));
         return Positions.of(leader)
                         .output(Streams.results(id.matchingGroup()))
                         .last()
@@ -116,16 +126,36 @@ final class GroupEnds {
                 >= id.resultId();
     }
 
-    /** All are asked at once, so that a frozen member delays nothing. */
-    private static Optional<NodeStatus> leaderOf(Cluster cluster, String group) {
-        var found = new CompletableFuture<Optional<NodeStatus>>();
-        List<CompletableFuture<Void>> calls = cluster.config().members(group).stream()
-                .map(member -> cluster.node(member.name()).statusAsync(GLANCE).thenAccept(status -> {
-                    if (status.role().equals("leader")) {
-                        found.complete(Optional.of(status));
-                    }
-                }))
-                .toList();
+    private static Optional<NodeStatus> leaderOf(Cluster cluster, String group, DirectBuffer anyQuery) {
+        return confirmedLeader(
+                cluster.config().members(group).stream()
+                        .map(member -> cluster.node(member.name()))
+                        .map(node -> new Replica<>(
+                                () -> node.statusAsync(GLANCE), () -> node.queryAsync(anyQuery, Backend.TIMEOUT)))
+                        .toList(),
+                status -> status.role().equals("leader"));
+    }
+
+    /** The two things that a member is asked. */
+    record Replica<S>(Supplier<CompletableFuture<S>> status, Supplier<CompletableFuture<?>> query) {}
+
+    /**
+     * A deposed leader goes on calling itself one for a while. But it answers no query, which needs a majority. So the status that counts is
+     * the one after a member has answered a query. All are asked at once, so that a frozen member delays nothing.
+     */
+    static <S> Optional<S> confirmedLeader(List<Replica<S>> members, Predicate<S> leads) {
+        var found = new CompletableFuture<Optional<S>>();
+        List<CompletableFuture<?>> calls = new ArrayList<>();
+        for (Replica<S> member : members) {
+            calls.add(member.status
+                    .get()
+                    .thenCompose(claim -> leads.test(claim)
+                            ? member.query
+                                    .get()
+                                    .thenCompose(answer -> member.status.get())
+                                    .thenApply(status -> found.complete(Optional.of(status)))
+                            : CompletableFuture.completedFuture(false)));
+        }
         var unused = CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((none, failure) -> found.complete(Optional.empty()));
         return found.join();

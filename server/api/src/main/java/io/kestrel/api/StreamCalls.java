@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.kestrel.client.BrokenStreamException;
+import io.kestrel.client.Bus;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RangeUnavailableException;
 import io.kestrel.operations.LoggedGroups;
@@ -176,6 +177,9 @@ final class StreamCalls {
         private RuntimeException explained(KestrelException failure, String stream, @Nullable StreamPlace committing) {
             requireUnrevoked();
             BusCall.Cursors held = describe(stream);
+            if (committing != null && committing.registration() != held.registrationOf(name)) {
+                held = backend.cluster.bus().describeConfirmed(stream, Backend.TIMEOUT);
+            }
             if (committedIn(held).isEmpty()) {
                 return notRegistered(stream);
             }
@@ -200,8 +204,11 @@ final class StreamCalls {
                     .findFirst();
         }
 
+        /** Kafka's copy of the names may be out of date, so only a leader can say that this one is not among them. */
         private BusCall.Cursors describe(String stream) {
-            return backend.cluster.bus().call(new BusCall.Describe(stream), Backend.TIMEOUT);
+            Bus bus = backend.cluster.bus();
+            BusCall.Cursors held = bus.call(new BusCall.Describe(stream), Backend.TIMEOUT);
+            return committedIn(held).isPresent() ? held : bus.describeConfirmed(stream, Backend.TIMEOUT);
         }
 
         private void requireUnrevoked() {

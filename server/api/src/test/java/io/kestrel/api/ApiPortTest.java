@@ -161,6 +161,22 @@ class ApiPortTest {
                 .isSorted();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "413, Content-Length: 5000,",
+        "413, Content-Length: 5000, Expect: 100-continue",
+        "400, Content-Length: 0, Expect: more"
+    })
+    void aRefusalOfAHeadComesAfterTheAnswerToTheRequestBeforeIt(int status, String length, @Nullable String expect)
+            throws IOException {
+        String second =
+                "POST /admin HTTP/1.1\r\nHost: localhost\r\n" + length + (expect == null ? "" : "\r\n" + expect);
+
+        assertThat(exchange(request("GET /open?n=1", "", "", "keep-alive") + second + "\r\n\r\n"))
+                .startsWith("HTTP/1.1 200")
+                .containsSubsequence("\"1\"", "HTTP/1.1 " + status);
+    }
+
     @Test
     void aRequestMayArriveAByteAtATime() throws Exception {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port.number())) {

@@ -1,5 +1,6 @@
 package io.kestrel.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +11,10 @@ import io.kestrel.stream.Positions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Each result is a trade whose maker is in the first group, and whose taker is in the second. */
@@ -30,6 +34,21 @@ class GroupEndsTest {
 
         assertThat(ends.writtenId("trades-1")).isZero();
         assertThatThrownBy(() -> ends.writtenId("trades-2")).hasMessageContaining("oms-2 is behind");
+    }
+
+    @Test
+    void onlyTheStatusAfterAnAnsweredQueryCounts() {
+        var deposed = new GroupEnds.Replica<>(
+                () -> completedFuture("leader, at 20"), () -> CompletableFuture.failedFuture(new TimeoutException()));
+        var follower = new GroupEnds.Replica<>(() -> completedFuture("follower, at 20"), CompletableFuture::new);
+        var applied = new AtomicLong(20);
+        var elected = new GroupEnds.Replica<>(
+                () -> completedFuture("leader, at " + applied), () -> completedFuture(applied.incrementAndGet()));
+        Predicate<String> leads = status -> status.startsWith("leader");
+
+        assertThat(GroupEnds.confirmedLeader(List.of(deposed, follower), leads)).isEmpty();
+        assertThat(GroupEnds.confirmedLeader(List.of(deposed, follower, elected), leads))
+                .contains("leader, at 21");
     }
 
     private static Optional<Positions> settled(long resultId) {

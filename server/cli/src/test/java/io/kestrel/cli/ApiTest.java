@@ -220,6 +220,7 @@ class ApiTest {
             readMarket();
             readAccount(key, admin);
             bust(key, admin);
+            refuseABustForNow(key, admin);
 
             assertThat(ok("revocations", admin, "{'account':77,'scope':'trade','serial':1}"))
                     .contains("'revoked':true");
@@ -287,6 +288,14 @@ class ApiTest {
         assertThat(ok("tickers", "", "")).contains("{'symbol':'DEC/USD','count':0}", "'value':'180.00'");
         assertThat(ok("candles?symbol=ETH/EUR&interval=1d", "", "")).contains(day);
         assertThat(refusal("book?symbol=NONE", "", "")).isEqualTo("404 there is no instrument 'NONE'");
+    }
+
+    /** The seller has withdrawn what it got, and may pay it in again. */
+    private void refuseABustForNow(String key, String admin) throws Exception {
+        ok("transfers", admin, "{'id':'proceeds','account':1,'asset':'EUR','amount':'-90'}");
+        String id = parsed(ok("fills", key, "")).at("/fills/0/trade_id").asText();
+
+        assertThat(send("busts", admin, "{'trade_id':'" + id + "'}").body()).contains("is short of", "\"final\":false");
     }
 
     private void bust(String key, String admin) throws Exception {

@@ -35,6 +35,11 @@ public final class ConsumerCalls {
         return calls.retry(timeout, () -> tables.consumers.describe(cached(stream)));
     }
 
+    /** It needs the stream's leader too. */
+    public BusCall.Cursors describeConfirmed(String stream, Duration timeout) {
+        return describe(confirmedThroughKafka(stream, timeout), timeout);
+    }
+
     /** Without the senders it only confirms a name. */
     public BusCall.Cursors register(String stream, String consumer, Duration timeout) {
         Registry cached = calls.retry(timeout, () -> cached(stream));
@@ -129,9 +134,11 @@ public final class ConsumerCalls {
 
     /** Names that are no older than this call. */
     private Registry confirmed(String stream, Duration timeout) {
-        if (senders != null) {
-            return change(stream, timeout, Registrar::current);
-        }
+        return senders != null ? change(stream, timeout, Registrar::current) : confirmedThroughKafka(stream, timeout);
+    }
+
+    /** The same for a caller whose key may not reach the sender's log. */
+    private Registry confirmedThroughKafka(String stream, Duration timeout) {
         UUID question = UUID.randomUUID();
         long endNs = System.nanoTime() + timeout.toNanos();
         do {
