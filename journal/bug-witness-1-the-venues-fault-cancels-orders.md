@@ -19,10 +19,14 @@ Looking for the same mistake found three more, which the rule covers:
 - A logon that timed out in a hold was applied later, inherited the protection, and was logged out in the same batch.
 - An exception in a text connection's pipeline was put down to the trader, as `malformed`.
 
+A fourth needed rules 8. If a gateway died in a hold, its lease ran out while its traders' logins waited at other gateways. A held login now also goes in the `Tick` that renews the lease, and order management takes it from there if the account has protected orders.
+We first put the logins ahead of the departures in that call. A trader that had left and logged on again would then have kept its orders.
+
 | Option | Result |
 | --- | --- |
 | Reserve FIX sequence numbers for Heartbeats | Not built. A successor would have to skip them all, and the gateway sends sessions away after 3 s without a leader anyway |
 | Stop the 5 s while `Lease.isHeldUp` | Not built. That notices a hold only after 2 s, which would have been counted |
+| Stop all leases during a hold | Not built. A dead gateway's orders must go after 5 s if their traders do not return |
 | Exempt a WebSocket Close or a FIX Logout from the grace period | Dropped. Libraries send those when they time out, too |
 
 **Cost.** A trader that really leaves within 2 s of a gateway's silence, or before its logon is answered, has its orders cancelled 5 s later than before. One that was sent away and never returns keeps them for as long as requests are held back.

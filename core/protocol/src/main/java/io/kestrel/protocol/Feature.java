@@ -27,6 +27,13 @@ public enum Feature {
     NAMING_THE_FINEST_LOT(7, "naming the finest lot in a refusal"),
     SHEDDING(7, "shedding requests in an overload"),
     RECORDING_SIZED_BY(7, "recording whether a market buy named a quantity"),
+
+    FINDING_NUMBERED_ORDERS(8, "finding a numbered order by its client order ID"),
+    CANCELLING_BY_SYMBOL(8, "following a symbol that has moved with a shared cancel-all"),
+    TAKING_LATE_CANCELS(8, "taking a first cancel whose ID is below the floor"),
+    JUDGING_KEYS_OF_QUERIES(8, "judging a trader's key with each query"),
+    RETURNING_PAST_BATCHES(8, "taking the login of a protected account ahead of the batches"),
+    DISCOUNTING_CLOSED_IDS(8, "leaving the IDs of closed orders out of the room for recent ones"),
     ;
 
     private final int since;

@@ -5,6 +5,7 @@ import io.kestrel.protocol.shared.RequestName;
 import io.kestrel.protocol.shared.SharedRequest;
 import io.kestrel.protocol.shared.TradeKey;
 import java.util.List;
+import org.agrona.DirectBuffer;
 
 /** An order-management group's commands and queries. Any of them may be answered with {@link OmsReply.Failed}. */
 public sealed interface OmsCall {
@@ -103,14 +104,22 @@ public sealed interface OmsCall {
      *
      * @param gateway a gateway whose batches are held up, and whose lease this renews; or zero
      * @param departures its sessions that have ended meanwhile. Those with cancel-on-disconnect end here, ahead of the batches
+     * @param logins copies of its {@link Submission#login}s that are held up. Those that replace such a session do so here, ahead of the batches
      */
     @Tag(3)
-    record Tick(@Since(4) long gateway, @Since(4) List<Departure> departures) implements OmsCall {
+    record Tick(
+            @Since(4) long gateway,
+            @Since(4) List<Departure> departures,
+            @Since(8) List<DirectBuffer> logins) implements OmsCall {
         public static final int MAX_DEPARTURES = 100;
         public static final long EVERY_MS = 250;
 
         /** Rules 6: from a leader that cannot commit, and so cannot expect any gateway to renew. It excuses {@link #EVERY_MS}. */
         public static final long EVERY_GATEWAY = -1;
+
+        public Tick(long gateway, List<Departure> departures) {
+            this(gateway, departures, List.of());
+        }
 
         public Tick() {
             this(0, List.of());
@@ -242,6 +251,13 @@ public sealed interface OmsCall {
     /** Whether a trade key may share its account, and where its reports would start. Answered with {@link OmsReply.Watch}. */
     @Tag(243)
     record GetSharing(TradeKey key) implements Query {}
+
+    /**
+     * A trader's encoded query, which fails if its key has been revoked or retired. A gateway hears of that only from the reports, and may
+     * be far behind in them. Nodes know it once {@link Feature#JUDGING_KEYS_OF_QUERIES} has started.
+     */
+    @Tag(180)
+    record AskAs(Identity key, long secret, DirectBuffer query) implements Query {}
 
     /** Answered with {@link OmsReply.Claims}. */
     @Tag(210)

@@ -374,6 +374,7 @@ public sealed interface OmsReply {
      *
      * @param isOrder whether its request was a new order or a replace
      * @param mayBeForgotten whether it is so old that an unknown ID may have been used
+     * @param mayBeNumbered whether a numbered session or a broker may have used it. If its order is open, one has, and its fees are unknown
      */
     @Tag(241)
     record SharedOrder(
@@ -382,7 +383,8 @@ public sealed interface OmsReply {
             List<Order> open,
             List<ClosedOrder> closed,
             OrderFees fees,
-            boolean mayBeForgotten)
+            boolean mayBeForgotten,
+            @Since(8) boolean mayBeNumbered)
             implements OmsReply {}
 
     /** Who did what. {@code error} is empty unless the change failed. */

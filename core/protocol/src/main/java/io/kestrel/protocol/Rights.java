@@ -146,6 +146,7 @@ public final class Rights {
                 || call instanceof OmsCall.DescribeOrders
                 || call instanceof OmsCall.CompleteClaim
                 || call instanceof OmsCall.GetClaim
+                || call instanceof OmsCall.AskAs
                 || call instanceof OmsCall.StoreNotes
                 || call instanceof OmsCall.StoreSaves) {
             return GATEWAYS;

@@ -21,7 +21,7 @@ class RightsTest {
         assertSends(
                 Scope.GATEWAY,
                 ANY_CALLER + PUBLIC + ACCOUNTS
-                        + " Vouch GetEnd Submit SubscribeAccounts ChangeAccounts Tick DescribeOrders CompleteClaim GetClaim StoreNotes StoreSaves GetNotes SubmitShared");
+                        + " Vouch GetEnd Submit SubscribeAccounts ChangeAccounts Tick DescribeOrders CompleteClaim GetClaim AskAs StoreNotes StoreSaves GetNotes SubmitShared");
         assertReads(Scope.GATEWAY, "reports-1", "book-1");
     }
 
@@ -30,7 +30,7 @@ class RightsTest {
         assertSends(
                 Scope.LEDGER,
                 ANY_CALLER + PUBLIC
-                        + " Vouch GetEnd CloseDays Describe Commit Register Retire ReplaceRegistry GetExtent GetRequestRecord ReleaseRequests");
+                        + " Vouch GetEnd CloseDays GetDate Describe Commit Register Retire ReplaceRegistry GetExtent GetRequestRecord ReleaseRequests");
         assertReads(Scope.LEDGER, "results-1", "trades-1", "changes-1", "requests-1");
     }
 
@@ -44,7 +44,8 @@ class RightsTest {
     void anApiReadsAndTradesOnlyForSharedAccounts() {
         assertSends(
                 Scope.API,
-                ANY_CALLER + PUBLIC + ACCOUNTS + " Vouch CloseDays Describe GetRequestRecord GetBust SubmitShared");
+                ANY_CALLER + PUBLIC + ACCOUNTS
+                        + " Vouch CloseDays GetDate Describe GetRequestRecord GetBust SubmitShared");
         assertReads(Scope.API, "book-1");
     }
 

@@ -40,7 +40,7 @@ public final class SharedJson {
         Request request = new Request();
         request.action = action;
         if (action != Action.CANCEL) {
-            JsonRequests.readTerms(fields, listings, request);
+            JsonRequests.readTerms(fields, listings.andThen(listed -> unlessMoved(action, listed)), request);
         }
         RequestId target = request.hasTarget() ? id(fields, "target") : RequestId.NONE;
         if (request.hasTarget() && target.equals(id)) {
@@ -50,6 +50,13 @@ public final class SharedJson {
         fields.requireNoMore();
         var terms = SharedRequest.Terms.of(request, fields.hasText("quantity"));
         return new SharedRequest(key, id, contentOf(request, target, fields), validMs, target, terms);
+    }
+
+    /** A cancel-all follows its instrument's symbol, so one that names the book left behind would take the orders of another. */
+    private static Listed unlessMoved(Action action, Listed listed) {
+        return action == Action.CANCEL_ALL && listed.symbol().equals("RETIRED." + listed.id())
+                ? Listed.UNKNOWN
+                : listed;
     }
 
     static JsonMessage answer(RequestId id, SharedAnswer answer) {

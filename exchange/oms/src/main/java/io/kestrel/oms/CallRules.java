@@ -29,6 +29,10 @@ final class CallRules {
         if (!refusal.isEmpty()) {
             return refusal;
         }
+        if (call instanceof OmsCall.AskAs ask) {
+            OmsCall asked = OmsCall.CODEC.decode(ask.query());
+            return asked instanceof OmsCall.AskAs ? "a query has only one key" : objection(caller, true, asked);
+        }
         if (call instanceof OmsCall.Admin admin) {
             return caller.equals(admin.by()) ? objection(admin) : "a change must name the key that sends it";
         }

@@ -122,6 +122,11 @@ final class Queries {
             return state.settings.page(get.fromInstrument(), PAGE_ITEMS);
         } else if (query instanceof OmsCall.GetWatch get) {
             return watch(get);
+        } else if (query instanceof OmsCall.AskAs ask) {
+            return state.revocations.contains(ask.key())
+                            || state.revocations.isRetired(ask.key().scope(), ask.secret())
+                    ? new OmsReply.Failed("the key has been revoked")
+                    : answer((OmsCall.Query) OmsCall.CODEC.decode(ask.query()));
         } else if (query instanceof OmsCall.GetSharing get) {
             return sharing(get.key());
         } else if (query instanceof OmsCall.GetSharedAnswers get) {

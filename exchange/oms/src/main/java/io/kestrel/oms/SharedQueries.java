@@ -1,10 +1,15 @@
 package io.kestrel.oms;
 
+import io.kestrel.oms.tables.NumberedOrders;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.RequestIds;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.shared.OrderFees;
 import io.kestrel.protocol.shared.RequestName;
+import io.kestrel.protocol.shared.SharedAnswer;
 import io.kestrel.state.Pool;
 import java.util.List;
 
@@ -39,13 +44,22 @@ final class SharedQueries {
         int row = rowOf(get.name());
         int order = ids.order(row);
         boolean open = ids.orders.isOpen(order);
+        boolean unused = ids.number(row) == 0 && state.venue.has(Feature.FINDING_NUMBERED_ORDERS);
+        int numbered = unused ? state.numbered.find(slot, get.name().id()) : Pool.NONE;
+        if (numbered > 0) {
+            OmsReply.Order found = orders.describe(slot, numbered);
+            var answer = new SharedAnswer(SharedAnswer.Kind.DECIDED, Outcome.ACCEPTED, found.request(), false);
+            return new OmsReply.SharedOrder(answer, true, List.of(found), List.of(), new OrderFees(0, 0), false, true);
+        }
         return new OmsReply.SharedOrder(
                 ids.answer(row, false),
                 ids.isOrder(row),
                 open ? List.of(orders.describe(slot, state.orders.find(slot, ids.number(row), Pool.NONE))) : List.of(),
                 open || order == Pool.NONE ? List.of() : List.of(ids.orders.closed(order)),
                 ids.orders.fees(order),
-                get.name().id().timeMs() <= Math.max(state.shared.floorMs(slot), state.shared.recoveryFloorMs()));
+                get.name().id().timeMs() <= Math.max(state.shared.floorMs(slot), state.shared.recoveryFloorMs()),
+                numbered == NumberedOrders.TOO_MANY
+                        || (unused && state.numbered.mayHaveHad(slot, get.name().id())));
     }
 
     private int rowOf(RequestName name) {

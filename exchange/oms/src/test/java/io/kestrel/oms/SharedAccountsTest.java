@@ -2,6 +2,7 @@ package io.kestrel.oms;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.oms.tables.NumberedOrders;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Action;
@@ -16,10 +17,16 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.shared.RequestId;
 import io.kestrel.protocol.shared.SharedRequest;
+import io.kestrel.protocol.shared.TradeKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The rules of a shared account, one at a time. */
 class SharedAccountsTest {
@@ -186,6 +193,143 @@ class SharedAccountsTest {
         older.apply(new OmsChange.SetShared(1, true, false));
 
         assertThat(trader.send(lost).code()).isEqualTo("too_old");
+    }
+
+    @Test
+    void aNumberedOrderIsFoundAndCancelledByItsIdAndNotEnteredAgain() {
+        SharedRequest order = placeByNumber(1);
+
+        assertThat(phone.send(order).code()).isEqualTo("too_old");
+        assertThat(phone.lookUp(order.id()).open()).singleElement().returns(2L, OmsReply.Order::request);
+        SharedRequest cancel = phone.cancel(order.id());
+        phone.send(cancel);
+        exchange.drain();
+
+        assertThat(phone.send(cancel).isAccepted()).isTrue();
+        assertThat(numbered.openOrders()).containsExactly(1L);
+        assertThat(phone.send(phone.cancel(order.id())).code()).isEqualTo("not_open");
+        assertThat(phone.lookUp(order.id()))
+                .returns("unknown", closed -> closed.answer().code())
+                .returns(true, OmsReply.SharedOrder::mayBeNumbered);
+        assertThat(phone.lookUp(phone.buy(1, 1).id()).mayBeNumbered()).isFalse();
+    }
+
+    @Test
+    void aNumberedOrderBehindTooManyOthersIsNotCalledClosed() {
+        SharedRequest last = placeByNumber(NumberedOrders.MOST_READ);
+
+        assertThat(phone.send(phone.cancel(last.id())).isFinal()).isFalse();
+        assertThat(phone.lookUp(last.id()).mayBeNumbered()).isTrue();
+        assertThat(phone.send(phone.cancel(phone.buy(1, 1).id())).code()).isEqualTo("not_open");
+    }
+
+    /** Returns the last of them, as a shared request. */
+    private SharedRequest placeByNumber(int orders) {
+        oms.apply(new OmsChange.SetShared(1, false, false));
+        numbered.logIn(Submission.TAKE_OVER);
+        SharedRequest last = phone.buy(10, 1);
+        for (int left = orders; left > 0; left--) {
+            Request named = numbered.order(1, true, 10, 1);
+            named.clientOrderId = left > 1 ? "" : last.id().toString().toUpperCase(Locale.ROOT);
+            numbered.send(named);
+        }
+        oms.apply(new OmsChange.SetShared(1, true, false));
+        exchange.drain();
+        pass(1);
+        return last;
+    }
+
+    @Test
+    void aCancelAllFollowsASymbolThatHasMoved() {
+        exchange.drain();
+        oms.apply(new OmsChange.Relist(1, "2", "1"));
+        exchange.drain();
+        Request onNewBook = Requests.buy(0, 0, 10, 1);
+        onNewBook.instrument = oms.venue().instruments();
+        SharedRequest order = phone.request(onNewBook, RequestId.NONE, 0);
+        phone.send(order);
+        exchange.drain();
+        assertThat(phone.lookUp(order.id()).open()).hasSize(1);
+
+        Request ofOldBook = Requests.of(0, 0, Action.CANCEL_ALL, 0, 0);
+        ofOldBook.instrument = 1;
+        phone.send(phone.request(ofOldBook, RequestId.NONE, 0));
+        exchange.drain();
+
+        assertThat(numbered.openOrders()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CANCEL", "CANCEL_ALL"})
+    void aFirstCancelFromASlowClockIsTakenOnceInACrowdedTable(Action action) {
+        SharedRequest order = phone.buy(10, 1);
+        phone.send(order);
+        SharedRequest late = lateCancel(action, order.id());
+        crowdOutTheIds();
+        assertThat(phone.send(phone.request(Requests.buy(0, 0, 10, 1), RequestId.NONE, -30_000))
+                        .code())
+                .isEqualTo("too_old");
+
+        assertThat(phone.send(late).code()).isEqualTo("pending");
+        crowdOutTheIds();
+        crowdOutTheIds();
+        assertThat(phone.send(late).code()).isEqualTo("too_old");
+        exchange.drain();
+        assertThat(numbered.openOrders()).doesNotContain(2L);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CANCEL", "CANCEL_ALL"})
+    void aCancelThatWasItselfCancelledStaysOut(Action action) {
+        SharedRequest order = phone.buy(10, 1);
+        phone.send(order);
+        SharedRequest late = lateCancel(action, order.id());
+        phone.send(phone.cancel(late.id()));
+        assertThat(phone.send(late).code()).isEqualTo("cancelled");
+        crowdOutTheIds();
+
+        assertThat(phone.send(late).code()).isEqualTo("too_old");
+    }
+
+    private SharedRequest lateCancel(Action action, RequestId order) {
+        return phone.request(Requests.of(0, 0, action, 0, 0), action == Action.CANCEL ? order : RequestId.NONE, -1_000);
+    }
+
+    /** Keeps half of the room taken for 16 s, so that all earlier IDs are forgotten. */
+    private void crowdOutTheIds() {
+        oms.apply(new OmsChange.SetCapacity(Capacity.NOTE_BYTES, 200_000, true));
+        phone.send(phone.buy(0, 1));
+        for (int account = 2; account <= 3; account++) {
+            pass(account == 2 ? 8_000 : 0);
+            oms.apply(new OmsChange.SetShared(account, true, false));
+            SharedTrader other = new SharedTrader(oms, new TradeKey(account, 1, 0), new SplittableRandom(oms.timeMs));
+            for (int request = 0; request < 300; request++) {
+                other.send(other.buy(0, 1));
+            }
+        }
+        pass(8_000);
+    }
+
+    @Test
+    void ordersThatCloseTogetherLeaveOtherAccountsTheirRoom() {
+        oms.apply(new OmsChange.SetCapacity(Capacity.NOTE_BYTES, 200_000, true));
+        List<SharedTrader> traders = new ArrayList<>(List.of(phone));
+        for (int account = 2; account <= 3; account++) {
+            new TradingDesk(oms, account).deposit(0, 1_000);
+            oms.apply(new OmsChange.SetShared(account, true, false));
+            traders.add(new SharedTrader(oms, account));
+        }
+        for (int round = 0; round < 10; round++) {
+            for (SharedTrader trader : traders.subList(0, 2)) {
+                IntStream.range(0, 100).forEach(order -> trader.send(trader.buy(1, 1)));
+            }
+            pass(RequestId.MOST_AGE_MS + 1);
+        }
+        oms.apply(new OmsChange.SetCapacity(Capacity.NOTE_BYTES, 150_000, true));
+        traders.subList(0, 2).forEach(trader -> trader.send(trader.cancelAll()));
+        exchange.drain();
+
+        assertThat(traders.get(2).send(traders.get(2).cancelAll()).code()).isEqualTo("pending");
     }
 
     private void pass(long millis) {

@@ -34,22 +34,26 @@ record OrderLookup(Backend backend, OmsClient holder, RequestName name, ObjectNo
         var known = holder.query(new OmsCall.GetSharedOrder(name), OmsReply.SharedOrder.class);
         SharedAnswer answer = known.answer();
         if (!known.open().isEmpty()) {
-            return open(known.open().get(0), answer.kind() == SharedAnswer.Kind.PENDING, known.fees());
+            ObjectNode order = open(known.open().get(0), answer.kind() == SharedAnswer.Kind.PENDING, known.fees());
+            // Order management adds up only the fees of orders that came with an ID in place of a number.
+            return known.mayBeNumbered() ? order.without("fees") : order;
         } else if (!known.closed().isEmpty()) {
             return closed(answer.request(), known.closed().get(0), known.fees());
-        } else if (answer.kind() == SharedAnswer.Kind.CANCELLED) {
+        } else if (answer.kind() == SharedAnswer.Kind.CANCELLED && !known.mayBeNumbered()) {
             return neverEntered("cancelled", "requested");
         } else if (answer.kind() == SharedAnswer.Kind.UNKNOWN && known.mayBeForgotten()) {
-            return search(after);
+            return search(after, known.mayBeNumbered());
+        } else if (known.mayBeNumbered()) {
+            throw untracked().as("not_kept", false);
         } else if (answer.kind() == SharedAnswer.Kind.UNKNOWN) {
             throw absent().as("not_found", false);
         } else if (known.isOrder()) {
             return refused(answer.request(), answer.outcome());
         }
-        throw absent();
+        throw noOrder(answer.code(), answer.isFinal());
     }
 
-    private ObjectNode search(Point after) {
+    private ObjectNode search(Point after, boolean mayBeNumbered) {
         OrderSearch.Finding found = backend.readRecord(
                 holder,
                 Math.max(1, name.id().timeMs()),
@@ -64,13 +68,25 @@ record OrderLookup(Backend backend, OmsClient holder, RequestName name, ObjectNo
         } else if (found instanceof OrderSearch.Undone) {
             throw new Refusal(404, "a recovery has undone the order with this \"client_order_id\"").as("undone", true);
         } else if (found instanceof OrderSearch.Absent) {
-            throw absent();
+            throw mayBeNumbered ? untracked().as("not_kept", true) : absent();
         }
         throw new NoOtherCase(found);
     }
 
     private static Refusal absent() {
         return new Refusal(404, "no order has this \"client_order_id\"");
+    }
+
+    private static Refusal untracked() {
+        return new Refusal(
+                404,
+                "a numbered session or a broker may have given an order this \"client_order_id\"; see /v1/orders and /v1/closed-orders");
+    }
+
+    private static Refusal noOrder(String outcome, boolean isFinal) {
+        return new Refusal(404, "this \"client_order_id\" is that of a cancel or an amend, whose answer is " + outcome)
+                .as("not_an_order", isFinal)
+                .with("outcome", outcome);
     }
 
     private ObjectNode open(OmsReply.Order order, boolean pending, OrderFees fees) {

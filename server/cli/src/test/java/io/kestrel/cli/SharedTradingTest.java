@@ -76,10 +76,14 @@ class SharedTradingTest {
                         "orders",
                         "{" + order.replace("1000'", "999'"),
                         "{'http':409,'code':'other_content','final':true}");
-                buyer.expect(
+                JsonNode amend = buyer.expect(
                         "amend",
                         "{'target':'" + id + "','symbol':'I1','price':'101','quantity':'2000'}",
                         "{'http':200}");
+                buyer.expect(
+                        "order?client_order_id=" + amend.get("client_order_id").asText(),
+                        "",
+                        "{'http':404,'code':'not_an_order','outcome':'accepted','final':true}");
                 String sale = seller.expect(
                                 "orders",
                                 "{'symbol':'I1','side':'sell','price':'99','quantity':'1500'}",

@@ -15,6 +15,8 @@ public record RequestId(long high, long low) {
     /** And this long before it, for clocks that are fast. */
     public static final long MOST_AHEAD_MS = 5_000;
 
+    private static final int TEXT_LENGTH = 36;
+    private static final int VERSION_AT = 14;
     private static final int TIME_SHIFT = 16;
     private static final long VERSION_MASK = 0xF000;
     private static final long VERSION_7 = 0x7000;
@@ -37,6 +39,22 @@ public record RequestId(long high, long low) {
                 .map(UUID::fromString)
                 .map(uuid -> new RequestId(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits()))
                 .filter(RequestId::isValid);
+    }
+
+    /** The date of a text that may be such a UUID, or else zero. It allocates nothing. */
+    public static long timeMsOf(byte[] text, int start, int length) {
+        if (length != TEXT_LENGTH || text[start + VERSION_AT] != '7') {
+            return 0;
+        }
+        long timeMs = 0;
+        for (int at = 0; at < VERSION_AT; at++) {
+            int digit = Character.digit(text[start + at], 16);
+            timeMs = digit < 0 ? timeMs : timeMs << 4 | digit;
+            if (digit < 0 != (at == 8 || at == 13)) {
+                return 0;
+            }
+        }
+        return timeMs;
     }
 
     /** What a field must be, for an error that names it. */

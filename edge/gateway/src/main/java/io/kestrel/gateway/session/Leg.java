@@ -61,7 +61,7 @@ final class Leg implements Reading.Sink {
         this.port = port;
         this.group = group;
         this.lane = lane;
-        this.asker = group.queries.newAsker();
+        this.asker = group.queries.newAsker(session);
         this.handle = session.sessions.platform.random().nextLong();
         this.progressNs = session.sessions.polledNs();
         this.reading = group.source.newLiveReading(this);

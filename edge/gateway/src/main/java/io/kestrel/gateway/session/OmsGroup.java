@@ -10,12 +10,14 @@ import io.kestrel.gateway.session.submit.Submitter;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.OldRelease;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
+import io.kestrel.protocol.Writer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -43,6 +45,7 @@ final class OmsGroup {
     private final Lease lease;
     private final Saves saves;
     private long ledNs;
+    private boolean judgesKeys;
 
     OmsGroup(Platform platform, ClusterConfig config, int number, Key nodeKey) {
         this.number = number;
@@ -65,10 +68,13 @@ final class OmsGroup {
                 platform::nanoTime,
                 platform::wakeBy);
         this.feed = new ReportFeed(platform, this, source);
-        submitter.onStartingOver(feed::abandonIfFollowing);
         this.catchUp = new CatchUp(platform, feed, source);
         this.ledNs = platform.nanoTime();
         this.lease = new Lease(platform.random().nextLong(), submitter, this::call, ledNs);
+        submitter.onStartingOver(cause -> {
+            feed.abandonIfFollowing(cause);
+            lease.dropLogins();
+        });
         this.gracePeriods = new GracePeriods(lease, ledNs);
     }
 
@@ -81,19 +87,10 @@ final class OmsGroup {
             long lastReport,
             long streamId,
             long openedNs) {
-        lease.onLogIn(account, token);
         long unseenId = feed.lastIdBefore(openedNs) + 1;
-        Submission.login(
-                submitter.control(),
-                account,
-                token,
-                keySerial,
-                lease.id,
-                options,
-                lastReport,
-                unseenId,
-                streamId,
-                secret);
+        Writer login = new Writer();
+        Submission.login(login, account, token, keySerial, lease.id, options, lastReport, unseenId, streamId, secret);
+        lease.logIn(account, token, login.view());
     }
 
     void logOut(int account, long token) {
@@ -114,6 +111,16 @@ final class OmsGroup {
         return call instanceof OmsCall.StoreNotes store ? -saves.add(store, answer) : send(call, answer);
     }
 
+    /** Asks on a session's behalf. Under earlier rules, only the reports tell of a revocation. */
+    void askAs(BaseSession session, OmsCall.Query query, Consumer<OmsReply> answer) {
+        var judged = new OmsCall.AskAs(session.identity, session.secret, OmsCall.CODEC.encode(query));
+        if (judgesKeys) {
+            send(judged, answer);
+        } else {
+            send(new OmsCall.GetVenue(), venue -> send(judgesKeys ? judged : query, answer));
+        }
+    }
+
     private long send(OmsCall call, Consumer<OmsReply> answer) {
         return caller.call(call instanceof OmsCall.Query, OmsCall.CODEC.encode(call), new Caller.Answer() {
             @Override
@@ -121,6 +128,9 @@ final class OmsGroup {
                 OmsReply reply = OmsReply.CODEC.decode(body);
                 if (reply instanceof OmsReply.Venue && OldRelease.sent(OmsReply.CODEC, reply, body)) {
                     throw new MalformedException(OldRelease.refusal("order management's leader"));
+                }
+                if (reply instanceof OmsReply.Venue venue) {
+                    judgesKeys = Feature.JUDGING_KEYS_OF_QUERIES.isIn(venue.rulesVersion());
                 }
                 // This link may find a new leader before the submitter's does.
                 submitter.onTerm(caller.term());

@@ -1,6 +1,7 @@
 package io.kestrel.gateway.session;
 
 import io.kestrel.platform.Allowance;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.Platform;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.CloseCause;
@@ -24,7 +25,7 @@ final class RangePlacement {
     /** Twice the sessions that a key may have, since each may be replacing one. */
     private static final int MAX_OPEN_A_KEY = 32;
 
-    /** What the keys of one subject have taken of this loop. */
+    /** What one key has taken of this loop. A revoked one must use up nothing of its successor's. */
     private final class Use {
         final Allowance logons = new Allowance(platform.nanoTime(), LOGON_BURST * LOGON_NS, LOGON_NS);
         final Set<RangeSession> open = new HashSet<>();
@@ -33,7 +34,7 @@ final class RangePlacement {
     private final Platform platform;
     private final List<OmsGroup> groups;
     private final AccountPlacement placement;
-    private final Map<String, Use> useBySubject = new HashMap<>();
+    private final Map<Identity, Use> useByKey = new HashMap<>();
 
     /** Zero where it is not known. Accounts never move. */
     private byte[] groupByAccount = {};
@@ -54,7 +55,7 @@ final class RangePlacement {
         if (session.closed) {
             return;
         }
-        Use use = useBySubject.computeIfAbsent(session.identity.subject(), subject -> new Use());
+        Use use = useByKey.computeIfAbsent(session.identity, key -> new Use());
         long nowNs = platform.nanoTime();
         if (use.logons.isSpent(nowNs)) {
             session.later(use.logons.waitNs(nowNs), () -> place(session));
@@ -74,7 +75,7 @@ final class RangePlacement {
     }
 
     void forget(RangeSession session) {
-        Use use = useBySubject.get(session.identity.subject());
+        Use use = useByKey.get(session.identity);
         if (use != null) {
             use.open.remove(session);
         }

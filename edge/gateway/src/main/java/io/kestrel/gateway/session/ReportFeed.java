@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReportFeed implements Reading.Sink {
     private static final long RETRY_NS = 1_000_000_000;
-    private static final int MAX_SESSIONS_PER_ACCOUNT = 16;
+    private static final int MAX_SESSIONS_PER_KEY = 16;
 
     /** Each has a subscription of its own, and a node serves 64 on a link. */
     static final int MAX_BROKERS = 56;
@@ -79,11 +79,14 @@ final class ReportFeed implements Reading.Sink {
         return history.lastIdBefore(thenNs);
     }
 
-    /** Has the session log in once its answer is sure to be seen here. Returns false if its account has too many. */
+    /** Has the session log in once its answer is sure to be seen here. Returns false if its key has too many. */
     boolean add(Session session) {
         Session newest = sessions.get(session.account());
         if (!session.watches()
-                && chainOf(newest).stream().filter(other -> !other.watches()).count() >= MAX_SESSIONS_PER_ACCOUNT) {
+                && chainOf(newest).stream()
+                                .filter(other -> !other.watches() && other.identity.equals(session.identity))
+                                .count()
+                        >= MAX_SESSIONS_PER_KEY) {
             return false;
         }
         if (session.hearsMarkets() && hearers.add(session) && hearers.size() == 1) {

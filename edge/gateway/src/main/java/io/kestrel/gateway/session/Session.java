@@ -288,7 +288,7 @@ public final class Session extends BaseSession {
             answer.accept(new OmsReply.Failed(
                     "a trader may ask only for instruments, assets and its own balances and orders"));
         } else {
-            asker = asker != null ? asker : requireNonNull(group).queries.newAsker();
+            asker = asker != null ? asker : requireNonNull(group).queries.newAsker(this);
             if (!asker.ask(query, reply -> guard(() -> answer.accept(reply)))) {
                 onWaste();
                 answer.accept(TraderQueries.TOO_MANY);
@@ -394,7 +394,7 @@ public final class Session extends BaseSession {
         if (closed) {
             return;
         }
-        long waitNs = share().admitLogon();
+        long waitNs = sessions.admitLogon(identity);
         if (waitNs == 0) {
             sessions.placement.place(this);
         } else {
@@ -447,6 +447,15 @@ public final class Session extends BaseSession {
         }
     }
 
+    /** The same for a query whose answer the trader will see. */
+    void askAsKey(OmsCall.Query query, Consumer<OmsReply> answer) {
+        requireNonNull(group).askAs(this, query, reply -> {
+            if (!closed) {
+                guard(() -> answer.accept(reply));
+            }
+        });
+    }
+
     void onReport(ReportReader reader) {
         try {
             if (!closed) {
@@ -468,7 +477,7 @@ public final class Session extends BaseSession {
         switch (report.kind) {
             case LOGGED_IN -> onLoggedIn(report, reader.id());
             case LOGIN_REFUSED, SESSION_ENDED -> {
-                if (report.token == logon.token()) {
+                if (report.token == logon.token() && !isAboutAnotherKey(report)) {
                     heldByBroker = report.heldByBroker;
                     end(report.outcome);
                 }
@@ -493,6 +502,13 @@ public final class Session extends BaseSession {
                 }
             }
         }
+    }
+
+    /** A revoked key may try the token of a live session. The end of this session's own key comes as a {@code SESSION_ENDED}. */
+    private boolean isAboutAnotherKey(Report report) {
+        return delivery != null
+                && report.kind == Report.Kind.LOGIN_REFUSED
+                && (report.outcome == Outcome.REVOKED_KEY || report.outcome == Submission.RETIRED_SECRET);
     }
 
     void onMarket(ReportReader reader) {

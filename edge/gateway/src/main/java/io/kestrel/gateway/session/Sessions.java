@@ -5,6 +5,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Tuning;
 import io.kestrel.gateway.session.submit.AccountShare;
+import io.kestrel.platform.Allowance;
 import io.kestrel.platform.Identity;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.Platform;
@@ -18,7 +19,9 @@ import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -35,6 +38,9 @@ public final class Sessions {
 
     private static final long MOST_QUEUED_BYTES = 4 << 20;
 
+    private static final long SECOND_NS = 1_000_000_000;
+    private static final long LOGON_NS = SECOND_NS / 50;
+
     final Platform platform;
     final AccountPlacement placement = new AccountPlacement();
     final Traffic traffic;
@@ -45,6 +51,10 @@ public final class Sessions {
     private final Timers timers = new Timers();
     private final List<OmsGroup> groups = new ArrayList<>();
     private final Int2ObjectHashMap<AccountShare> shares = new Int2ObjectHashMap<>();
+
+    /** Not by account, or a revoked key could use up its successor's. */
+    private final Map<Identity, Allowance> logonsByKey = new HashMap<>();
+
     private final Key nodeKey;
     private int longQueues;
     private long polledNs;
@@ -174,6 +184,17 @@ public final class Sessions {
     /** For how long this loop has lately sent nothing to anybody. Input is read before the poll that follows a pause. */
     long recentPauseNs() {
         return Math.max(pauseNs, platform.nanoTime() - polledNs);
+    }
+
+    /** Counts a trade or watch key's logon and returns zero, or returns how long it must wait before it asks again. */
+    long admitLogon(Identity key) {
+        long nowNs = platform.nanoTime();
+        Allowance logons = logonsByKey.computeIfAbsent(key, first -> new Allowance(nowNs, 2 * SECOND_NS, SECOND_NS));
+        long waitNs = logons.waitNs(nowNs);
+        if (waitNs == 0) {
+            logons.spend(nowNs, LOGON_NS);
+        }
+        return waitNs;
     }
 
     AccountShare shareOf(int account) {

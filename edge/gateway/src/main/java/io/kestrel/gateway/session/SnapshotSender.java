@@ -81,7 +81,7 @@ final class SnapshotSender {
     }
 
     private <R extends OmsReply> void ask(OmsCall.Query query, Class<R> expected, Consumer<R> then) {
-        delivery.whenDrained(() -> session.call(query, reply -> {
+        delivery.whenDrained(() -> session.askAsKey(query, reply -> {
             if (expected.isInstance(reply)) {
                 then.accept(expected.cast(reply));
             } else {

@@ -39,8 +39,8 @@ final class TraderQueries {
         return query instanceof OmsCall.GetOrder order ? order.account() : 0;
     }
 
-    Asker newAsker() {
-        return new Asker();
+    Asker newAsker(BaseSession session) {
+        return new Asker(session);
     }
 
     private void askNext() {
@@ -52,6 +52,11 @@ final class TraderQueries {
     /** One session's queries. The first has been asked, or waits for its turn. */
     final class Asker {
         private final ArrayDeque<Query> queries = new ArrayDeque<>();
+        private final BaseSession session;
+
+        private Asker(BaseSession session) {
+            this.session = session;
+        }
 
         /** Returns false if too many are waiting. */
         boolean ask(OmsCall.Query query, Consumer<OmsReply> answer) {
@@ -76,7 +81,7 @@ final class TraderQueries {
 
         private void takeTurn() {
             asked++;
-            group.call(queries.element().query(), this::onReply);
+            group.askAs(session, queries.element().query(), this::onReply);
         }
 
         private void onReply(OmsReply reply) {

@@ -13,10 +13,12 @@ import io.kestrel.oms.tables.OrderCursor;
 import io.kestrel.oms.tables.SentRequests;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.Addendum;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Pressure;
 import io.kestrel.protocol.Spelling;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.shared.RequestId;
 
 /** Screens each trader's request, has the desk for its kind decide on it, and then refuses it or sends it to matching. */
 public final class RequestDesk {
@@ -95,7 +97,7 @@ public final class RequestDesk {
         if (outcome == Outcome.ACCEPTED) {
             numbers.forward(request, batch, group, timeMs);
             if (named) {
-                keepId(request, batch, state.amends.count() > amendsBefore);
+                keepId(request, batch, state.amends.count() > amendsBefore, timeMs);
             }
         } else if (request.cancelsEverywhere() && outcome == Outcome.UNKNOWN_INSTRUMENT && venue.hasRules2()) {
             cancelEverywhere(request, batch, timeMs);
@@ -105,13 +107,21 @@ public final class RequestDesk {
     }
 
     /** An amend that is sure to miss is not kept, so only its answer needs its ID. */
-    private void keepId(Incoming request, byte[] batch, boolean keptAsAmend) {
+    private void keepId(Incoming request, byte[] batch, boolean keptAsAmend, long timeMs) {
         if (request.isOrder() || keptAsAmend) {
             state.ids.add(request.slot, request.number, batch, request.idStart(), request.idLength(batch));
+            long idMs = RequestId.timeMsOf(batch, request.idStart(), request.idLength(batch));
+            if (idMs != 0 && venue.has(Feature.FINDING_NUMBERED_ORDERS) && cameWithNumber(request)) {
+                state.numbered.onId(request.slot, request.number, idMs, timeMs);
+            }
         }
         if (request.action() == Incoming.AMEND) {
             state.ids.addForAnswer(request.slot, request.number, batch, request.idStart(), request.idLength(batch));
         }
+    }
+
+    private boolean cameWithNumber(Incoming request) {
+        return !state.shared.isShared(request.slot) || sessions.brokers.hold(request.account);
     }
 
     /** Stores any memo, and returns the request's outcome so far. No request may follow one whose memo is missing. */

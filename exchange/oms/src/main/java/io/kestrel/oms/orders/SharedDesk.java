@@ -3,11 +3,13 @@ package io.kestrel.oms.orders;
 import io.kestrel.oms.output.MatchingLink;
 import io.kestrel.oms.output.RecordWriter;
 import io.kestrel.oms.sessions.Logins;
+import io.kestrel.oms.tables.NumberedOrders;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OpenOrders;
 import io.kestrel.oms.tables.RequestIds;
 import io.kestrel.oms.tables.SharedAccounts;
 import io.kestrel.protocol.Action;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
@@ -27,6 +29,9 @@ public final class SharedDesk {
     private static final int SWEPT_A_REQUEST = 4;
 
     private static final int SWEPT_A_TICK = 2_048;
+
+    /** What a cancel or an amend names: the row of that ID, and the open order. Either may be {@link Pool#NONE}. */
+    private record Target(int row, int order) {}
 
     private final OmsState state;
     private final SharedAccounts accounts;
@@ -86,22 +91,59 @@ public final class SharedDesk {
     }
 
     private SharedAnswer onNewId(SharedRequest request, int slot, long timeMs) {
-        if (shutsOut(slot, request.id(), timeMs)) {
+        int row = request.target().isValid() ? ids.find(slot, request.target()) : Pool.NONE;
+        boolean takesLate = state.venue.has(Feature.TAKING_LATE_CANCELS);
+        if (takesLate) {
+            state.lateCancels.onNewId(slot, timeMs);
+        }
+        if (shutsOut(slot, request.id(), timeMs) && !(takesLate && isNewCancel(request, slot, row, timeMs))) {
             return SharedAnswer.of(Kind.TOO_OLD);
         }
+        int order = targetOf(request, slot, row);
+        if (order == NumberedOrders.TOO_MANY && shutsOut(slot, request.target(), timeMs)) {
+            return SharedAnswer.of(Kind.OVERLOADED);
+        }
+        Target target = new Target(row, Math.max(order, Pool.NONE));
         boolean cancels = request.terms().action() == Action.CANCEL;
-        int target = request.target().isValid() ? ids.find(slot, request.target()) : Pool.NONE;
-        boolean overtakes = cancels && target == Pool.NONE;
+        boolean overtakes = cancels && row == Pool.NONE && target.order == Pool.NONE;
         if (isEarly(request.id(), timeMs) || (overtakes && isEarly(request.target(), timeMs))) {
             return SharedAnswer.of(Kind.TOO_EARLY);
         }
         if (!ids.hasRoomFor(slot) && !mayOverdraw(request.terms(), slot, target)) {
             return SharedAnswer.of(Kind.OVERLOADED);
         }
-        if (overtakes && !shutsOut(slot, request.target(), timeMs)) {
+        boolean keepsOut = overtakes && !shutsOut(slot, request.target(), timeMs);
+        if (keepsOut) {
             ids.addCancelled(slot, request.target());
         }
+        if (takesLate && keepsOut) {
+            state.lateCancels.onCancelledAhead(slot, request.target());
+        } else if (takesLate && overtakes) {
+            state.lateCancels.onCancelAll(slot, request.target());
+        } else if (takesLate && cancels) {
+            state.lateCancels.onCancel(ids.order(row));
+        } else if (takesLate && request.terms().action() == Action.CANCEL_ALL) {
+            state.lateCancels.onCancelAll(slot, request.id());
+        }
         return ids.answer(decide(request, slot, target, timeMs), false);
+    }
+
+    /** The open order that it names, {@link Pool#NONE} or {@link NumberedOrders#TOO_MANY}. */
+    private int targetOf(SharedRequest request, int slot, int row) {
+        if (ids.orders.isOpen(ids.order(row))) {
+            return state.orders.find(slot, ids.number(row), Pool.NONE);
+        }
+        return request.target().isValid() && ids.number(row) == 0 && state.venue.has(Feature.FINDING_NUMBERED_ORDERS)
+                ? state.numbered.find(slot, request.target())
+                : Pool.NONE;
+    }
+
+    private boolean isNewCancel(SharedRequest request, int slot, int targetRow, long timeMs) {
+        Action action = request.terms().action();
+        return timeMs - request.id().timeMs() <= RequestId.MOST_AGE_MS
+                && (action == Action.CANCEL
+                        ? state.lateCancels.isNewCancel(slot, request.id(), ids.order(targetRow))
+                        : action == Action.CANCEL_ALL && state.lateCancels.isNewCancelAll(slot, request.id()));
     }
 
     /** Whether an ID that is not remembered is too old. It then stays so, even if the date is set back. */
@@ -117,25 +159,31 @@ public final class SharedDesk {
     }
 
     /** What takes orders away cannot be repeated without end, so it needs no room. A halt would only refuse it. */
-    private boolean mayOverdraw(SharedRequest.Terms terms, int slot, int target) {
+    private boolean mayOverdraw(SharedRequest.Terms terms, int slot, Target target) {
         if (terms.action() == Action.CANCEL_ALL && terms.instrument() == 0) {
             return state.venue.state(0) != TradingState.HALTED && matching.hasOrdersToCancel(slot);
         }
-        int instrument = instrumentOf(slot, target);
+        int instrument = instrumentOf(target);
         return terms.action() == Action.CANCEL
                 && instrument != 0
                 && state.venue.effectiveState(instrument) != TradingState.HALTED
-                && ids.orders.overdraw(ids.order(target));
+                && (isNumbered(target)
+                        ? !OpenOrders.has(state.orders.view(target.order), OpenOrders.CANCELLING)
+                        : ids.orders.overdraw(ids.order(target.row)));
     }
 
     /** Returns the row that it has made for the request. */
-    private int decide(SharedRequest shared, int slot, int target, long timeMs) {
+    private int decide(SharedRequest shared, int slot, Target target, long timeMs) {
         Request request = shared.terms().toRequest();
-        request.target = ids.number(target);
+        request.target =
+                isNumbered(target) ? state.orders.request(state.orders.view(target.order)) : ids.number(target.row);
         request.deadlineMs = Math.max(1, state.tick.batchMs() + shared.id().timeMs() + shared.validMs() - timeMs);
-        int targetsInstrument = instrumentOf(slot, target);
+        int targetsInstrument = instrumentOf(target);
         if (request.action == Action.CANCEL) {
             request.instrument = targetsInstrument;
+        } else if (request.action == Action.CANCEL_ALL && state.venue.has(Feature.CANCELLING_BY_SYMBOL)) {
+            // It has named a symbol, and the node that looked that up may not have heard of a move.
+            request.instrument = state.namesakes.latest(request.instrument);
         }
         Outcome screened = Outcome.ACCEPTED;
         if (request.hasTarget() && targetsInstrument == 0) {
@@ -146,6 +194,11 @@ public final class SharedDesk {
         Outcome outcome = numbers.use(slot, shared, request, screened, timeMs);
         if (outcome != Outcome.ACCEPTED) {
             return ids.addRefused(slot, shared.id(), shared.content(), request.number, outcome, request.entersOrder());
+        }
+        if (request.action == Action.CANCEL && isNumbered(target)) {
+            state.orders.setFlag(target.order, OpenOrders.CANCELLING);
+            // It may be from before these rules.
+            state.numbered.onId(slot, request.target, shared.target().timeMs(), timeMs);
         }
         int group = state.venue.matchingGroup(request.instrument);
         int row = ids.addSent(slot, shared.id(), shared.content(), request.number, group);
@@ -159,10 +212,12 @@ public final class SharedDesk {
         return row;
     }
 
-    /** That of the order which a row has entered, or zero unless that is open. */
-    private int instrumentOf(int slot, int row) {
-        return ids.orders.isOpen(ids.order(row))
-                ? OpenOrders.instrument(state.orders.view(state.orders.find(slot, ids.number(row), Pool.NONE)))
-                : 0;
+    private boolean isNumbered(Target target) {
+        return target.order != Pool.NONE && ids.number(target.row) == 0;
+    }
+
+    /** Zero unless it is open. */
+    private int instrumentOf(Target target) {
+        return target.order == Pool.NONE ? 0 : OpenOrders.instrument(state.orders.view(target.order));
     }
 }

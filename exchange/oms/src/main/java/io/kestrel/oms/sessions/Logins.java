@@ -10,19 +10,23 @@ import io.kestrel.oms.tables.ResendWindows;
 import io.kestrel.oms.tables.Revocations;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Capacity;
 import io.kestrel.protocol.Eras;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.FoldedNumbers;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Report.Kind;
 import io.kestrel.protocol.Submission;
 import io.kestrel.protocol.shared.TradeKey;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Pool;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 
 /** Logins, which fence each other, and the ends of sessions. An account has at most one live session. */
 public final class Logins {
@@ -105,6 +109,27 @@ public final class Logins {
             if (accounts.has(accounts.slot(departure.account()), Accounts.CANCEL_ON_DISCONNECT)) {
                 onDisconnect(departure.account(), departure.token());
             }
+        }
+        if (state.venue.has(Feature.RETURNING_PAST_BATCHES)) {
+            tick.logins().forEach(this::onHeldLogin);
+        }
+    }
+
+    /** Only the login of a trader who returns to protected orders cannot wait, since the lease of its last gateway may run out. */
+    private void onHeldLogin(DirectBuffer item) {
+        Submission login = new Submission();
+        try {
+            Reader body = new Reader();
+            if (!new Reader().wrap(item).nextMessage(body) || login.read(body).kind != Submission.Kind.LOGIN) {
+                return;
+            }
+        } catch (MalformedException e) {
+            state.venue.count(VenueTable.SKIPPED_ITEMS);
+            return;
+        }
+        if (accounts.has(accounts.slot(login.account), Accounts.CANCEL_ON_DISCONNECT)
+                && judge(login) == Outcome.ACCEPTED) {
+            onLogin(login);
         }
     }
 

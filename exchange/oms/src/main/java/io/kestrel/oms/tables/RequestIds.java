@@ -67,13 +67,19 @@ public final class RequestIds {
 
     private final LongArray queue;
 
-    RequestIds(Memory sinceRules7, SharedAccounts accounts, SentRequests sent, Capacities capacities) {
+    RequestIds(
+            Memory sinceRules7,
+            Memory sinceRules8,
+            VenueTable venue,
+            SharedAccounts accounts,
+            SentRequests sent,
+            Capacities capacities) {
         this.accounts = accounts;
         this.sent = sent;
         this.capacities = capacities;
         rows = new Table(sinceRules7, FIELDS);
         queue = sinceRules7.array(3);
-        orders = new SharedOrders(sinceRules7, this);
+        orders = new SharedOrders(sinceRules7, sinceRules8, venue, this);
     }
 
     /** {@link Pool#NONE} if the ID is not remembered. */
@@ -150,9 +156,10 @@ public final class RequestIds {
         return queue.get(LENGTH) > 0;
     }
 
-    /** The largest holders are refused first. */
+    /** The largest holders are refused first. The rows that have rejoined the queue still have the room of their open orders. */
     public boolean hasRoomFor(int slot) {
-        return accounts.recentIds(slot) < Math.min(MOST_RECENT_AN_ACCOUNT, mostRecent() - queue.get(LENGTH));
+        long free = mostRecent() - (queue.get(LENGTH) - orders.requeued());
+        return accounts.recentIds(slot) < Math.min(MOST_RECENT_AN_ACCOUNT, free);
     }
 
     /** Looks at no more than so many of the oldest rows. */
@@ -192,9 +199,13 @@ public final class RequestIds {
         return rows.get(row, ID_HIGH);
     }
 
+    boolean isRecent(int row) {
+        return rows.get(row, RECENT_MS) != 0;
+    }
+
     /** Leaves a row that is recent where it is. */
     void makeRecent(int row, long sinceMs) {
-        if (rows.get(row, RECENT_MS) != 0) {
+        if (isRecent(row)) {
             return;
         }
         rows.set(row, RECENT_MS, Math.max(1, sinceMs));

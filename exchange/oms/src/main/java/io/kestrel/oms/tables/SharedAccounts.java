@@ -39,9 +39,9 @@ public final class SharedAccounts {
         return get(slot, FLOOR_MS);
     }
 
-    /** For an account that is shared, or has been. */
     public void raiseFloor(int slot, long timeMs) {
         if (timeMs > floorMs(slot)) {
+            bySlot.grow((slot + 1) * WORDS);
             bySlot.set(slot * WORDS + FLOOR_MS, timeMs);
         }
     }

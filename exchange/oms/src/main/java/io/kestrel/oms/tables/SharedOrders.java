@@ -1,11 +1,13 @@
 package io.kestrel.oms.tables;
 
 import io.kestrel.protocol.CancelReason;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.OrderEvent;
 import io.kestrel.protocol.machine.FlatResult;
 import io.kestrel.protocol.shared.ClosedOrder;
 import io.kestrel.protocol.shared.OrderFees;
 import io.kestrel.protocol.shared.RequestId;
+import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import io.kestrel.state.Pool;
 import io.kestrel.state.Table;
@@ -38,13 +40,22 @@ public final class SharedOrders {
     private static final long BUYS = 1 << 9;
     private static final long BY_CASH_ALONE = 1 << 10;
     private static final long OVERDRAWN = 1 << 11;
+    private static final long HAD_CANCEL = 1 << 12;
+    private static final long REQUEUED = 1 << 13;
 
     private final RequestIds ids;
 
     /** By slot and request. */
     private final Table rows;
 
-    SharedOrders(Memory sinceRules7, RequestIds ids) {
+    private final VenueTable venue;
+
+    /** How many closed orders have put their IDs back into the queue for being forgotten. */
+    private final LongArray requeued;
+
+    SharedOrders(Memory sinceRules7, Memory sinceRules8, VenueTable venue, RequestIds ids) {
+        this.venue = venue;
+        requeued = sinceRules8.array(1);
         this.ids = ids;
         rows = new Table(sinceRules7, FIELDS);
     }
@@ -62,6 +73,22 @@ public final class SharedOrders {
         return Accounts.hasAny(order.account.address(), Accounts.DESCRIBES_ORDERS) && order.exists()
                 ? rows.find(order.account.slot(), request)
                 : Pool.NONE;
+    }
+
+    boolean exists(int slot, long request) {
+        return rows.find(slot, request) != Pool.NONE;
+    }
+
+    boolean hasHadCancel(int row) {
+        return has(row, HAD_CANCEL);
+    }
+
+    void noteCancel(int row) {
+        rows.set(row, FLAGS, rows.get(row, FLAGS) | HAD_CANCEL);
+    }
+
+    long requeued() {
+        return requeued.get(0);
     }
 
     public boolean isOpen(int row) {
@@ -84,6 +111,10 @@ public final class SharedOrders {
     public void close(int row, OrderCursor order, FlatResult result, long timeMs) {
         long reason = result.kind == FlatResult.CANCELLED ? result.reason : 0;
         long flags = (rows.get(row, FLAGS) & BY_CASH_ALONE) | (order.buys() ? BUYS : 0) | reason;
+        if (venue.has(Feature.DISCOUNTING_CLOSED_IDS) && !ids.isRecent((int) rows.get(row, ID_ROW))) {
+            flags |= REQUEUED;
+            requeued.add(0, 1);
+        }
         rows.set(row, FLAGS, (long) order.instrument() << Integer.SIZE | flags);
         rows.set(row, PRICE, order.price());
         rows.set(row, FILLED, order.filled());
@@ -120,6 +151,9 @@ public final class SharedOrders {
     }
 
     void forget(int row) {
+        if (has(row, REQUEUED)) {
+            requeued.add(0, -1);
+        }
         if (row != Pool.NONE) {
             rows.remove(row);
         }

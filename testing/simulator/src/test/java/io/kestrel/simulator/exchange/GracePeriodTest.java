@@ -116,6 +116,35 @@ class GracePeriodTest {
         assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(returns ? 1 : 0);
     }
 
+    @Test
+    void aTraderWhoseGatewayDiesInAHoldReturnsAtAnotherAndIsStillProtected() {
+        restAnOrder();
+        hold(1);
+        floor.gatewayHost.cutPower();
+        hold(1);
+        Seat back = floor.open(FIRST_ACCOUNT, PROTECTED, OTHER);
+        hold(15);
+        floor.await("she is logged on", back.session::isLoggedOn);
+        floor.world.runFor(7 * World.SECONDS);
+        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(1);
+
+        back.session.close();
+        floor.world.runFor(World.SECONDS);
+        assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
+    }
+
+    @Test
+    void aTraderThatLeavesInAHoldAndLogsOnAgainHasLostItsOrders() {
+        Seat alice = restAnOrder();
+        hold(1);
+        alice.session.close();
+        floor.world.runFor(10 * World.MILLIS);
+        floor.open(FIRST_ACCOUNT, PROTECTED, WATCHED);
+        hold(2);
+
+        assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anEarlyAnswerNeverComesBeforeTheLogons(boolean answered) {

@@ -7,12 +7,11 @@ import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 
 /**
- * How often one account may log on, cause work that leads to nothing, and send requests whose reports push out everybody's
+ * How often one account may cause work that leads to nothing, and send requests whose reports push out everybody's
  * older ones. It outlives the account's connections. An account that is over its share waits, because a refusal would be one more report to keep.
  */
 public final class AccountShare {
     private static final long SECOND_NS = 1_000_000_000;
-    private static final long LOGON_NS = SECOND_NS / 50;
     private static final long WASTE_NS = SECOND_NS / 1_000;
 
     /** About what the reports of a request take: its answer, and the end of an order. */
@@ -42,7 +41,6 @@ public final class AccountShare {
     private static final long SHED_ANSWER_NS = 5 * SECOND_NS;
 
     private final Platform platform;
-    private final Allowance logons;
     private final Allowance waste;
     private final Allowance requests;
     private final int weight;
@@ -69,7 +67,6 @@ public final class AccountShare {
         this.staysUntilNs = countedNs;
         this.shedNs = countedNs - SHED_ANSWER_NS;
         this.platform = platform;
-        this.logons = new Allowance(platform.nanoTime(), 2 * SECOND_NS, SECOND_NS);
         this.waste = new Allowance(platform.nanoTime(), 5 * SECOND_NS, 2 * SECOND_NS);
     }
 
@@ -90,16 +87,6 @@ public final class AccountShare {
     /** For how many accounts it counts. */
     int weight() {
         return weight;
-    }
-
-    /** Counts a logon and returns zero, or returns how long it must wait before it asks again. */
-    public long admitLogon() {
-        long nowNs = platform.nanoTime();
-        long waitNs = logons.waitNs(nowNs);
-        if (waitNs == 0) {
-            logons.spend(nowNs, LOGON_NS);
-        }
-        return waitNs;
     }
 
     public boolean maySendAway(long nowNs) {

@@ -4,6 +4,7 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Submission;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -11,10 +12,11 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 
 /**
- * Tells one group that this loop lives, and which traders have left it. Both go with the batches. While those are held up
- * they also go as calls, which the group never holds back, so cancel-on-disconnect is neither set off nor delayed by a backlog.
+ * Tells one group that this loop lives, and which traders have come and left. All that goes with the batches. While those are held up
+ * it also goes as calls, which the group never holds back, so cancel-on-disconnect is neither set off nor delayed by a backlog.
  */
 public final class Lease {
     private static final long RENEWAL_NS = TimeUnit.MILLISECONDS.toNanos(Submission.LEASE_RENEWAL_MS);
@@ -23,13 +25,14 @@ public final class Lease {
 
     private record Holder(int account, long token) {}
 
-    private static final class Leaver {
-        final OmsCall.Departure departure;
-        /** Its disconnect is applied once this much of all that has been submitted is. */
+    /** An item of the batches, for as long as it may have to overtake them. */
+    private static final class Overtaker<T> {
+        final T item;
+        /** It is applied once this much of all that has been submitted is. */
         long submittedBytes = Long.MAX_VALUE;
 
-        Leaver(OmsCall.Departure departure) {
-            this.departure = departure;
+        Overtaker(T item) {
+            this.item = item;
         }
     }
 
@@ -37,7 +40,8 @@ public final class Lease {
 
     private final Submitter submitter;
     private final BiConsumer<OmsCall, Consumer<OmsReply>> caller;
-    private final Deque<Leaver> leavers = new ArrayDeque<>();
+    private final Deque<Overtaker<OmsCall.Departure>> leavers = new ArrayDeque<>();
+    private final Deque<Overtaker<DirectBuffer>> logins = new ArrayDeque<>();
     private final Set<Holder> holders = new HashSet<>();
     private long renewedNs;
     private boolean calling;
@@ -53,8 +57,15 @@ public final class Lease {
     }
 
     /** Any session may need the lease: it can inherit orders that are to be cancelled on a disconnect. */
-    public void onLogIn(int account, long token) {
+    public void logIn(int account, long token, DirectBuffer login) {
+        submitter.control().bytes(login);
         holders.add(new Holder(account, token));
+        logins.add(new Overtaker<>(login));
+    }
+
+    /** For when the submitter drops them. */
+    public void dropLogins() {
+        logins.clear();
     }
 
     public boolean isHeldBy(int account, long token) {
@@ -63,7 +74,7 @@ public final class Lease {
 
     public void logOut(int account, long token) {
         logOutInTurn(account, token);
-        leavers.add(new Leaver(new OmsCall.Departure(account, token)));
+        leavers.add(new Overtaker<>(new OmsCall.Departure(account, token)));
     }
 
     /** It never goes as a call, and so stays behind the login of a trader that has returned. */
@@ -80,7 +91,7 @@ public final class Lease {
     public void poll(long nowNs) {
         // Brokers hold no lease. A renewal that nobody needs does nothing, but its confirmation tells the log's time.
         boolean renews = !holders.isEmpty() || (submitter.clock.hasBrokers() && submitter.waitNs(nowNs) == 0);
-        if (nowNs - renewedNs < RENEWAL_NS || (!renews && leavers.isEmpty())) {
+        if (nowNs - renewedNs < RENEWAL_NS || (!renews && leavers.isEmpty() && logins.isEmpty())) {
             return;
         }
         renewedNs = nowNs;
@@ -88,11 +99,8 @@ public final class Lease {
             confirmedBytes = submitter.everConfirmedBytes();
             movedNs = nowNs;
         }
-        if (!submitter.hasWaitingControl()) {
-            leavers.forEach(
-                    leaver -> leaver.submittedBytes = Math.min(leaver.submittedBytes, submitter.everSubmittedBytes()));
-        }
-        leavers.removeIf(leaver -> leaver.submittedBytes <= submitter.everConfirmedBytes());
+        forgetApplied(logins);
+        forgetApplied(leavers);
         if (!calling && (submitter.hasWaitingControl() || submitter.waitNs(nowNs) >= RENEWAL_NS / 2)) {
             overtake();
         }
@@ -101,18 +109,32 @@ public final class Lease {
         }
     }
 
+    private void forgetApplied(Deque<? extends Overtaker<?>> items) {
+        if (!submitter.hasWaitingControl()) {
+            items.forEach(each -> each.submittedBytes = Math.min(each.submittedBytes, submitter.everSubmittedBytes()));
+        }
+        items.removeIf(each -> each.submittedBytes <= submitter.everConfirmedBytes());
+    }
+
+    /** Departures go first, or a trader that has left and then logged on again would keep its orders. */
     private void overtake() {
-        List<OmsCall.Departure> departures = leavers.stream()
-                .limit(OmsCall.Tick.MAX_DEPARTURES)
-                .map(leaver -> leaver.departure)
-                .toList();
-        departures.forEach(sent -> leavers.remove());
+        List<OmsCall.Departure> departures = take(leavers);
+        List<DirectBuffer> returns = leavers.isEmpty() ? take(logins) : List.of();
         calling = true;
-        caller.accept(new OmsCall.Tick(id, departures), reply -> {
+        caller.accept(new OmsCall.Tick(id, departures, returns), reply -> {
             calling = false;
-            if (reply instanceof OmsReply.Done && departures.size() == OmsCall.Tick.MAX_DEPARTURES) {
+            if (reply instanceof OmsReply.Done
+                    && Math.max(departures.size(), returns.size()) == OmsCall.Tick.MAX_DEPARTURES) {
                 overtake();
             }
         });
+    }
+
+    private static <T> List<T> take(Deque<Overtaker<T>> items) {
+        List<T> taken = new ArrayList<>();
+        while (!items.isEmpty() && taken.size() < OmsCall.Tick.MAX_DEPARTURES) {
+            taken.add(items.remove().item);
+        }
+        return taken;
     }
 }
