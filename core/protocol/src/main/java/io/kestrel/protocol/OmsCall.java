@@ -1,10 +1,12 @@
 package io.kestrel.protocol;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.MalformedException;
 import io.kestrel.protocol.shared.RequestName;
 import io.kestrel.protocol.shared.SharedRequest;
 import io.kestrel.protocol.shared.TradeKey;
 import java.util.List;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 
 /** An order-management group's commands and queries. Any of them may be answered with {@link OmsReply.Failed}. */
@@ -257,7 +259,18 @@ public sealed interface OmsCall {
      * be far behind in them. Nodes know it once {@link Feature#JUDGING_KEYS_OF_QUERIES} has started.
      */
     @Tag(180)
-    record AskAs(Identity key, long secret, DirectBuffer query) implements Query {}
+    record AskAs(Identity key, long secret, DirectBuffer query) implements Query {
+        /** Empty unless the bytes are a query of another kind. */
+        public Optional<Query> asked() {
+            try {
+                return CODEC.decode(query) instanceof Query asked && !(asked instanceof AskAs)
+                        ? Optional.of(asked)
+                        : Optional.empty();
+            } catch (MalformedException e) {
+                return Optional.empty();
+            }
+        }
+    }
 
     /** Answered with {@link OmsReply.Claims}. */
     @Tag(210)

@@ -30,8 +30,7 @@ final class CallRules {
             return refusal;
         }
         if (call instanceof OmsCall.AskAs ask) {
-            OmsCall asked = OmsCall.CODEC.decode(ask.query());
-            return asked instanceof OmsCall.AskAs ? "a query has only one key" : objection(caller, true, asked);
+            return ask.asked().map(asked -> objection(caller, true, asked)).orElse("");
         }
         if (call instanceof OmsCall.Admin admin) {
             return caller.equals(admin.by()) ? objection(admin) : "a change must name the key that sends it";

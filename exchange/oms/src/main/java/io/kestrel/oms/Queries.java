@@ -126,7 +126,7 @@ final class Queries {
             return state.revocations.contains(ask.key())
                             || state.revocations.isRetired(ask.key().scope(), ask.secret())
                     ? new OmsReply.Failed("the key has been revoked")
-                    : answer((OmsCall.Query) OmsCall.CODEC.decode(ask.query()));
+                    : ask.asked().map(this::answer).orElseGet(() -> new OmsReply.Failed("no query follows the key"));
         } else if (query instanceof OmsCall.GetSharing get) {
             return sharing(get.key());
         } else if (query instanceof OmsCall.GetSharedAnswers get) {

@@ -1,5 +1,7 @@
 package io.kestrel.oms;
 
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.Scope;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Tag;
 import io.kestrel.protocol.Writer;
@@ -18,6 +20,13 @@ final class AnyQuery {
     static List<DirectBuffer> about(int subject) {
         List<DirectBuffer> queries = new ArrayList<>();
         for (Class<?> kind : OmsCall.Query.class.getPermittedSubclasses()) {
+            if (kind == OmsCall.AskAs.class) {
+                queries.add(OmsCall.CODEC.encode(new OmsCall.AskAs(
+                        new Identity(Scope.TRADE, Integer.toString(subject), 1),
+                        0,
+                        OmsCall.CODEC.encode(OmsCall.GetBalances.of(subject)))));
+                continue;
+            }
             for (int second : new int[] {0, 1, 20}) {
                 Writer out = new Writer().u8(kind.getAnnotation(Tag.class).value());
                 if (Stream.of(kind.getRecordComponents()).limit(1).anyMatch(first -> first.getType() == List.class)) {
