@@ -45,6 +45,7 @@ public final class Curator {
     private long restNs;
     private int comparedJumps;
     private boolean peerHasFailed;
+    private boolean awaitsPeer;
     private volatile int mendedJumps;
 
     /** By a peer's place in the list: how far its parts have been compared. */
@@ -93,10 +94,11 @@ public final class Curator {
         var findings = new Findings(
                 gap(peers, keptFromMs),
                 shortage(Files.getFileStore(shelf.folder).getUsableSpace()));
-        boolean awaitsPeer = peerHasFailed && !findings.gap.isEmpty();
-        mendedJumps = more || awaitsPeer || !compared.isEmpty() ? mendedJumps : jumps;
+        boolean comparing = more || !compared.isEmpty();
+        awaitsPeer = !comparing && peerHasFailed && !findings.gap.isEmpty();
+        mendedJumps = comparing || awaitsPeer ? mendedJumps : jumps;
         long tookNs = System.nanoTime() - startNs;
-        restNs = more || (isBehind() && !awaitsPeer)
+        restNs = more || canCatchUp()
                 ? 0
                 : Math.min(MOST_REST_NS, Math.max(LEAST_REST_NS, (findings.gap.isEmpty() ? REST_FACTOR : 1) * tookNs));
         return findings;
@@ -105,6 +107,11 @@ public final class Curator {
     /** Whether it has yet to copy, or to look for, parts that the recorder has passed over. Any thread may ask. */
     public boolean isBehind() {
         return mendedJumps != shelf.jumps.get();
+    }
+
+    /** Whether it is behind, and need not wait for a peer that has failed. */
+    boolean canCatchUp() {
+        return isBehind() && !awaitsPeer;
     }
 
     /** Waits until the next step is due. */

@@ -143,7 +143,7 @@ final class RecordPropertyTest {
         var curator = new Curator(ledger.shelf, RETENTION_DAYS, () -> venue.timeMs, venue::date);
         do {
             curator.step(List.of(peers), ledger.recorder);
-        } while (curator.isBehind());
+        } while (curator.canCatchUp());
     }
 
     /** One file is lost or damaged, or else the disks of some ledgers are. */
