@@ -113,7 +113,7 @@ final class Desk implements AutoCloseable {
         Runnable admission = () -> {
             try {
                 if (trades) {
-                    tradeKeys.keep(text, checked);
+                    tradeKeys.keep(checked);
                 }
                 admit(call, checked);
             } finally {
