@@ -11,6 +11,15 @@ import java.util.List;
  * deletions once the folder is.
  */
 public interface Disk {
+    /** Linux goes on showing what a sync could not store, and the next sync succeeds. So reads no longer prove what the disk holds. */
+    final class FailedSync extends IOException {
+        private static final long serialVersionUID = 1;
+
+        public FailedSync(IOException cause) {
+            super("a sync has failed: " + cause.getMessage(), cause);
+        }
+    }
+
     /** A folder inside this one, durably created if it is missing. */
     Disk folder(String name) throws IOException;
 
@@ -98,6 +107,7 @@ public interface Disk {
         /** Writes all that remains of {@code from}. */
         void write(long position, ByteBuffer from) throws IOException;
 
+        /** Its failure, like that of {@link #syncFolder}, is a {@link FailedSync}. */
         void sync() throws IOException;
 
         /** The same for a file that is mostly unsynced. It takes longer, and holds up the disk's other users less. */

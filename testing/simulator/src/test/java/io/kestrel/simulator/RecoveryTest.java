@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
     static Stream<Arguments> everyGroup() {
@@ -241,6 +242,49 @@ class RecoveryTest {
 
         assertThat(scenario.statusOf(leader).waitingFor()).contains("stuck");
         leader.host().disk().setStuck(false);
+        scenario.healAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oms-1", "matching-1", "bus-1"})
+    void startsOnAFullDiskCostNoVote(String group) {
+        var scenario = new Scenario(3);
+        List<SimReplica> followers = scenario.peersOf(scenario.awaitLeader(group));
+        SimHost full = followers.get(1).host();
+        followers.get(0).host().crash();
+        scenario.trade(50);
+        full.crash();
+        full.disk().setFull(true);
+        for (int start = 0; start < 3; start++) {
+            full.start();
+            scenario.exchange.await("the full disk stops the node", () -> !full.isRunning());
+        }
+
+        full.disk().setFull(false);
+        full.start();
+        scenario.waitSeconds(1);
+
+        assertThat(scenario.logOf(followers.get(1))).noneMatch(line -> line.startsWith("recovering"));
+        scenario.trade(50);
+        scenario.healAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFailedSyncCostsTheVote(boolean atAStart) {
+        var scenario = new Scenario(3);
+        SimReplica failing = scenario.awaitLeader("matching-1");
+        if (atAStart) {
+            failing.host().crash();
+        }
+        failing.host().disk().setNextSyncFails(true);
+        failing.host().start();
+        scenario.trade(50);
+        assertThat(failing.host().isRunning()).isFalse();
+
+        failing.host().start();
+
+        scenario.awaitLog(failing, "nothing proves that its disk is not old");
         scenario.healAndAudit();
     }
 

@@ -98,8 +98,7 @@ final class LogWriter {
             for (Piece piece : batch.pieces) {
                 append(piece);
             }
-        } catch (IOException e) {
-            // The page cache may now show bytes that the disk does not hold.
+        } catch (Disk.FailedSync e) {
             witness.withdraw();
             throw e;
         }

@@ -74,7 +74,10 @@ public final class Witness {
         pad.write((int) (serial & 1) * SLOT_BYTES, zeros);
     }
 
-    /** Clears the witness for the rest of this process's life. Called off the loop, as the disk fails. */
+    /**
+     * Clears the witness for the rest of this process's life, from any thread. Only a failed sync calls for it: after any other
+     * error, such as a full disk, the next start reads what the disk really holds, and compares that with the witness.
+     */
     public synchronized void withdraw() {
         clear();
         serial = -1;

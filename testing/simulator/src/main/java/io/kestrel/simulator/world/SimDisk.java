@@ -180,7 +180,7 @@ public final class SimDisk {
             nextSyncFails = false;
             host.note("has a sync fail");
             inode.failSync();
-            throw new InjectedIoException("Input/output error");
+            throw new Disk.FailedSync(new InjectedIoException("Input/output error"));
         }
         inode.sync();
     }

@@ -193,7 +193,15 @@ public final class FileDisk implements Disk, Closeable {
 
     private static void sync(Path folder) throws IOException {
         try (FileChannel entries = FileChannel.open(folder, READ)) {
-            entries.force(true);
+            force(entries, true);
+        }
+    }
+
+    private static void force(FileChannel channel, boolean withTimes) throws FailedSync {
+        try {
+            channel.force(withTimes);
+        } catch (IOException e) {
+            throw new FailedSync(e);
         }
     }
 
@@ -232,7 +240,7 @@ public final class FileDisk implements Disk, Closeable {
         /** This is fdatasync: it covers the file's length, but not its times. */
         @Override
         public void sync() throws IOException {
-            channel.force(false);
+            force(channel, false);
         }
 
         @Override
