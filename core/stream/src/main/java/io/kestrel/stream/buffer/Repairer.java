@@ -66,7 +66,7 @@ public final class Repairer implements Link.Listener {
                 nextNs = nowNs + patienceNs;
             } else {
                 patienceNs = Math.min(2 * patienceNs, LONGEST_SILENT_NS);
-                finish();
+                finish(false);
             }
         }
         if (!scrubbing && nowNs - nextScrubNs >= 0) {
@@ -99,11 +99,12 @@ public final class Repairer implements Link.Listener {
         }
     }
 
-    private void finish() {
+    /** A peer that has helped is asked the next question too, since another may be silent. */
+    private void finish(boolean helped) {
         if (link != null) {
             link.close();
             link = null;
-            turn += fetchedId == lastId ? 0 : 1;
+            turn += helped ? 0 : 1;
             nextNs = platform.nanoTime() + (fetchedBytes > 0 ? 0 : RETRY_NS);
         }
     }
@@ -145,7 +146,7 @@ public final class Repairer implements Link.Listener {
                 overtaken.merge(target.name(), 1, Integer::sum);
             }
         }
-        finish();
+        finish(fetchedId == lastId || target.trimmedId() > fetchedId);
     }
 
     private void onSynced(MessageBuffer target, long throughBytes) {
@@ -169,7 +170,7 @@ public final class Repairer implements Link.Listener {
     @Override
     public void onClose(Link closed, String cause) {
         if (closed.equals(link)) {
-            finish();
+            finish(false);
         }
     }
 }
