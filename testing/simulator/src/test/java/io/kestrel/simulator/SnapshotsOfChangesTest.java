@@ -137,6 +137,32 @@ class SnapshotsOfChangesTest {
         assertThat(snapshots.valid().index()).isEqualTo(5);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aStartKeepsTheFilesThatFollowAMissingOne(int missing) {
+        host.start();
+        take(4);
+        List<String> paths = host.disk().paths();
+        host.disk().erase(paths.get(missing));
+        restart();
+        world.runFor(World.SECONDS);
+
+        assertThat(host.disk().paths())
+                .containsAll(paths.stream()
+                        .skip(missing + 1)
+                        .map(path -> "damaged-" + path)
+                        .toList());
+    }
+
+    @Test
+    void aStartDeletesAnUnfinishedSnapshot() throws IOException {
+        host.disk().root().create("snapshot.partial").close();
+
+        host.start();
+
+        assertThat(host.disk().paths()).isEmpty();
+    }
+
     @Test
     void anyFlippedBitShowsAsDamage() {
         firstWords = 3_000;

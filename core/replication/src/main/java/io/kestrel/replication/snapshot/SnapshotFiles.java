@@ -100,7 +100,11 @@ public final class SnapshotFiles {
     }
 
     private String nextName() {
-        return CHANGES + HexFormat.of().toHexDigits(firstChecksum) + "-" + names.size();
+        return prefix() + names.size();
+    }
+
+    private String prefix() {
+        return CHANGES + HexFormat.of().toHexDigits(firstChecksum) + "-";
     }
 
     /** At a start. */
@@ -156,6 +160,21 @@ public final class SnapshotFiles {
         return disk.list().stream()
                 .filter(name -> name.startsWith(CHANGES) && !names.contains(name))
                 .toList();
+    }
+
+    /**
+     * At a start, keeps the sections that follow a missing file, and returns their names. They cannot stay as they are, since they
+     * would seem to follow the next file of that name.
+     */
+    List<String> setAsideStranded() throws IOException {
+        List<String> stranded = retired().stream()
+                .filter(name -> names.isEmpty() || name.startsWith(prefix()))
+                .toList();
+        for (String name : stranded) {
+            disk.rename(name, DAMAGED + name);
+            disk.syncFolder();
+        }
+        return stranded;
     }
 
     /** Keeps the files for inspection, in place of the last that were. */

@@ -101,6 +101,8 @@ public final class Snapshots {
         this.fetchedUntilNs = restedNs;
         // The folder that it is unpacked in was checked at the start, and may be full by the first snapshot.
         Native.load();
+        // A crash may have left a rename unsynced, and what it replaced is about to be deleted.
+        disk.syncFolder();
         try {
             valid = files.load((file, parity) -> {
                 SnapshotReader read = restore(file, machine, parity::add);
@@ -116,7 +118,13 @@ public final class Snapshots {
             platform.log(String.valueOf(e.getMessage()));
             files.setAside();
         }
+        files.setAsideStranded()
+                .forEach(name -> platform.log(name + " follows a missing file, and is kept as damaged-" + name));
         delete(files.retired());
+        if (disk.list().contains(SnapshotFile.PARTIAL)) {
+            // It may be what has filled the disk, and the start needs room.
+            disk.delete(SnapshotFile.PARTIAL);
+        }
     }
 
     private String describeChanges() {
