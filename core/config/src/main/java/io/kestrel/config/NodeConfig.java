@@ -123,6 +123,11 @@ public record NodeConfig(
                 name, group, address, dataDir, heapMib, jdbcUrl, others, archive, api, requestRetentionDays, hosting);
     }
 
+    public NodeConfig withHeapMib(int other) {
+        return new NodeConfig(
+                name, group, address, dataDir, other, jdbcUrl, ports, archive, api, requestRetentionDays, hosting);
+    }
+
     /** One like it, whose ports count up from an address. It shares no database or archive. */
     public NodeConfig twin(String newName, Address first) {
         List<Integer> own = addresses().stream().map(Address::port).toList();

@@ -55,6 +55,7 @@ import io.kestrel.stream.Outboxes;
 import io.kestrel.stream.apply.MachineAdapter;
 import io.kestrel.stream.apply.Proposer;
 import io.kestrel.stream.buffer.Buffers;
+import io.kestrel.stream.buffer.PageMemory;
 import io.kestrel.stream.buffer.Repairer;
 import io.kestrel.stream.serve.ResultRelay;
 import java.io.IOException;
@@ -107,7 +108,9 @@ public final class Node {
         ReplicaSettings settings = settings(config, name);
         String group = settings.group();
         Tuning tuning = config.tuning();
-        buffers = new Buffers(platform, disk, settings.groupStamp(), tuning.streamSegmentBytes(), tuning.ringBytes());
+        long heapBytes = (long) config.node(name).heapMib() << 20;
+        var pageMemory = new PageMemory(tuning.streamSegmentBytes(), tuning.ringBytes(), heapBytes);
+        buffers = new Buffers(platform, disk, settings.groupStamp(), pageMemory);
         proposer = new Proposer(platform, this::replica, tuning.ringBytes());
         adapter = new MachineAdapter(
                 platform.computeWorker("apply"), buffers, outboxes -> machineOf(group, outboxes), proposer);

@@ -8,6 +8,7 @@ import io.kestrel.config.Sites;
 import io.kestrel.config.Tuning;
 import io.kestrel.config.Zones;
 import io.kestrel.operations.growth.NewServices;
+import io.kestrel.operations.process.Heaps;
 import io.kestrel.operations.process.HostResources;
 import io.kestrel.platform.Address;
 import io.kestrel.protocol.Streams;
@@ -224,6 +225,8 @@ public final class Layout {
             NodeConfig plain = node("feed-" + i, NodeConfig.FEED, nodes.size(), nextPort, home, heapMib);
             nodes.add(NewServices.feed(plain.name(), plain.address(), plain.dataDir(), heapMib));
         }
+        ClusterConfig config = configOf(nodes);
+        nodes.replaceAll(node -> node.withHeapMib(Math.max(heapMib, Heaps.leastMib(config, node))));
         return configOf(nodes);
     }
 

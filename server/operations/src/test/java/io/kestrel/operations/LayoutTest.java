@@ -8,6 +8,7 @@ import io.kestrel.config.ClusterFile;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Tuning;
 import io.kestrel.operations.process.HostResources;
+import io.kestrel.operations.process.Jvm;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,17 @@ class LayoutTest {
         assertThat(small.members("gateway"))
                 .hasSizeLessThan(large.members("gateway").size());
         assertThat(small.nodes().stream().mapToInt(NodeConfig::heapMib).sum()).isLessThanOrEqualTo(6 << 10);
+    }
+
+    @Test
+    void everyHeapHoldsItsNodesStreamsAndASmallerOneIsRefused() {
+        ClusterConfig config =
+                new Layout(new HostResources(2, 4L << 30)).matchingGroups(8).toConfig(HOME);
+        NodeConfig oms = config.node("oms-1-a");
+
+        config.nodes().forEach(node -> assertThat(Jvm.nodeFlags(config, node)).contains("-Xmx" + node.heapMib() + "m"));
+        assertThatThrownBy(() -> Jvm.nodeFlags(config, oms.withHeapMib(128)))
+                .hasMessage("oms-1-a needs a heap_mib of at least 168 for its 12 streams, and has 128");
     }
 
     @Test

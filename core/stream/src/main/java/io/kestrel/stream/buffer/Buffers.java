@@ -5,7 +5,9 @@ import io.kestrel.platform.Platform;
 import io.kestrel.replication.WritePace;
 import io.kestrel.stream.Positions;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -13,15 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** All of a node's message buffers. */
 public final class Buffers {
-    private static final int MOST_UNWRITTEN_PAGES = 64;
-
-    /** So little is no danger to any heap, however small the pages are. */
-    private static final long HARMLESS_BYTES = 1 << 20;
-
     private final Platform platform;
     private final SegmentFiles files;
-    private final int pageBytes;
-    private final long ringBytes;
+    private final PageMemory memory;
+    private final LoadedPages loaded = new LoadedPages();
+    private final List<MessageBuffer> withRings = new ArrayList<>();
     private final NavigableMap<String, MessageBuffer> byName = new TreeMap<>();
     private final Map<String, Long> marks = new TreeMap<>();
     private @Nullable Sync sync;
@@ -29,31 +27,47 @@ public final class Buffers {
     private long nextLookNs;
     private boolean looking;
     private long rewinds;
+    private long mostUnwrittenPages = 1;
 
+    /** For rings that are small beside any heap. */
     public Buffers(Platform platform, Disk dataFolder, String owner, int pageBytes, long ringBytes) throws IOException {
+        this(platform, dataFolder, owner, new PageMemory(pageBytes, ringBytes, Long.MAX_VALUE));
+    }
+
+    public Buffers(Platform platform, Disk dataFolder, String owner, PageMemory memory) throws IOException {
         this.platform = platform;
         this.files = new SegmentFiles(platform, dataFolder, owner);
-        this.pageBytes = pageBytes;
-        this.ringBytes = ringBytes;
+        this.memory = memory;
         this.nextLookNs = platform.nanoTime();
     }
 
     public MessageBuffer named(String stream) {
-        return named(stream, ringBytes);
+        return named(stream, false);
     }
 
     /** See {@link io.kestrel.stream.Outboxes#lean}. */
     public MessageBuffer lean(String stream) {
-        return named(stream, pageBytes);
+        return named(stream, true);
     }
 
-    private MessageBuffer named(String stream, long ring) {
+    private MessageBuffer named(String stream, boolean lean) {
         MessageBuffer buffer = byName.get(stream);
         if (buffer == null) {
-            buffer = new MessageBuffer(stream, files, platform::log, pageBytes, ring);
+            buffer = new MessageBuffer(stream, files, platform::log, memory.pageBytes(), loaded);
             byName.put(stream, buffer);
+            if (!lean) {
+                withRings.add(buffer);
+            }
+            shareMemory();
         }
         return buffer;
+    }
+
+    private void shareMemory() {
+        PageMemory.Shares shares = memory.sharesOf(withRings.size(), byName.size() - withRings.size());
+        withRings.forEach(buffer -> buffer.setShares(shares));
+        mostUnwrittenPages = shares.unwritten();
+        loaded.setMostPages(shares.loaded());
     }
 
     public @Nullable MessageBuffer find(String stream) {
@@ -71,7 +85,7 @@ public final class Buffers {
 
     /** Whether the pages that have left their rings, and wait on the heap to be written, are as many as may be. */
     public boolean isAheadOfDisk() {
-        return files.unwrittenPages() >= Math.max(MOST_UNWRITTEN_PAGES, HARMLESS_BYTES / pageBytes);
+        return files.unwrittenPages() >= mostUnwrittenPages;
     }
 
     /** Called once, after the snapshot is restored and before the log is replayed. */

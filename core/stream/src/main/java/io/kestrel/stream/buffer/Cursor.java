@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Checksum;
 import io.kestrel.protocol.Position;
+import io.kestrel.stream.buffer.LoadedPages.Load;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -125,25 +126,13 @@ public final class Cursor {
     }
 
     private @Nullable Block load(Page page) {
-        if (current == null || !current.page.equals(page)) {
-            current = ahead != null && ahead.page.equals(page) ? ahead : new Load(page);
+        if (current == null || !current.isOf(page)) {
+            current = ahead != null && ahead.isOf(page) ? ahead : buffer.load(page);
             ahead = null;
         } else if (ahead == null && offset > 0 && position != null) {
             Page following = buffer.pageFrom(page.lastId);
-            ahead = following != null && following.block == null ? new Load(following) : null;
+            ahead = following != null && following.block == null ? buffer.load(following) : null;
         }
         return current.block;
-    }
-
-    private final class Load {
-        final Page page;
-
-        @Nullable
-        Block block;
-
-        Load(Page page) {
-            this.page = page;
-            buffer.load(page, read -> block = read.orElse(null));
-        }
     }
 }

@@ -13,7 +13,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -31,7 +30,7 @@ public final class MessageBuffer {
     private final SegmentFiles files;
     private final Consumer<String> log;
     private final int pageBytes;
-    private final long ringPages;
+    private final LoadedPages loaded;
     private final NavigableMap<Long, Page> pages = new TreeMap<>();
     private final NavigableMap<Long, Page> unsynced = new TreeMap<>();
     private final Deque<Page> ring = new ArrayDeque<>();
@@ -40,6 +39,8 @@ public final class MessageBuffer {
     /** Lost pages whose files the disk would not read. That may pass, so each file stays until something takes its place. */
     private final List<Page> unreadable = new ArrayList<>();
 
+    private long ringPages = 1;
+    private long sparePages = 1;
     private long pagedBytes;
 
     private Writer open = new Writer();
@@ -60,13 +61,22 @@ public final class MessageBuffer {
     private long diskReads;
     private long peerReads;
 
-    MessageBuffer(String name, SegmentFiles files, Consumer<String> log, int pageBytes, long ringBytes) {
+    MessageBuffer(String name, SegmentFiles files, Consumer<String> log, int pageBytes, LoadedPages loaded) {
         this.name = name;
         this.files = files;
         this.log = log;
         this.trimNote = new TrimNote(name, 0);
         this.pageBytes = pageBytes;
-        this.ringPages = Math.max(1, ringBytes / pageBytes);
+        this.loaded = loaded;
+    }
+
+    void setShares(PageMemory.Shares shares) {
+        ringPages = shares.ring();
+        sparePages = shares.spare();
+        shortenRing();
+        while (spare.size() > sparePages) {
+            spare.removeLast();
+        }
     }
 
     public String name() {
@@ -284,15 +294,12 @@ public final class MessageBuffer {
         return entry != null && entry.getValue().lastId > afterId ? entry.getValue() : null;
     }
 
-    /** Reads a page back from disk. If it is damaged it becomes a hole, and {@code done} gets nothing. */
-    void load(Page page, Consumer<Optional<Block>> done) {
+    /** Reads a page back from disk. If it is damaged it becomes a hole. */
+    LoadedPages.Load load(Page page) {
         diskReads++;
-        files.read(page, block -> {
-            if (block.isEmpty()) {
-                lose(page);
-            }
-            done.accept(block);
-        });
+        var load = new LoadedPages.Load(page);
+        files.read(page, block -> block.ifPresentOrElse(read -> loaded.onRead(load, read), () -> lose(page)));
+        return load;
     }
 
     /** The same, only to find damage. */
@@ -326,11 +333,15 @@ public final class MessageBuffer {
         page.replaces = memory == null;
         put(page);
         ring.addLast(page);
-        if (ring.size() > ringPages) {
+        shortenRing();
+        return page;
+    }
+
+    private void shortenRing() {
+        while (ring.size() > ringPages) {
             Page oldest = ring.removeFirst();
             write(oldest, () -> release(oldest));
         }
-        return page;
     }
 
     /** {@code done} runs once the disk has no more use for the page's memory. */
@@ -344,7 +355,7 @@ public final class MessageBuffer {
     }
 
     private void release(Page page) {
-        if (page.memory != null && spare.size() < ringPages) {
+        if (page.memory != null && spare.size() < sparePages) {
             spare.addLast(page.memory);
         }
         page.memory = null;

@@ -46,6 +46,7 @@ public final class Jvm {
     private Jvm() {}
 
     public static List<String> nodeFlags(ClusterConfig config, NodeConfig node) {
+        Heaps.requireEnough(config, node);
         HostResources host = HostResources.local();
         List<String> flags = new ArrayList<>(COMMON_FLAGS);
         flags.addAll(List.of(
