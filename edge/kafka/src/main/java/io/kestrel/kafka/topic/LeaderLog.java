@@ -6,6 +6,7 @@ import io.kestrel.kafka.broker.Topics;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,7 +40,10 @@ public final class LeaderLog implements AutoCloseable {
     private static final int FOLLOW_WAIT_MS = 500;
     private static final int FOLLOW_BYTES = 1 << 20;
 
-    /** The committed batches of one fetch, and where the next should start. */
+    /** A page ends with the batch that brings it to so many. Each takes about 270 bytes of heap. */
+    static final int PAGE_RECORDS = 4_096;
+
+    /** Some committed batches in a row, and where the next should start. */
     record Page(List<Batch> batches, long nextOffset) {}
 
     /** Its records from the offset that was asked for, of which there is at least one. */
@@ -51,6 +55,7 @@ public final class LeaderLog implements AutoCloseable {
     private boolean knowsFirstPublisher;
     private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
     private boolean following;
+    private @Nullable Fetched followed;
 
     public LeaderLog(Brokers brokers, Topics.Topic topic) {
         this.topic = topic;
@@ -84,7 +89,8 @@ public final class LeaderLog implements AutoCloseable {
 
     /** Waits a moment if nothing from that offset on is committed yet. */
     Page read(long fromOffset) {
-        return pageOf(fromOffset, link.call(fetch(fromOffset, LOOK_WAIT_MS, LOOK_BYTES), FetchResponse.class));
+        FetchResponse answer = link.call(fetch(fromOffset, LOOK_WAIT_MS, LOOK_BYTES), FetchResponse.class);
+        return new Fetched(fromOffset, answer).nextPage(fromOffset);
     }
 
     /** The batch that has this offset, whether it is committed, aborted or a marker. */
@@ -107,8 +113,8 @@ public final class LeaderLog implements AutoCloseable {
     }
 
     /**
-     * As {@link #read}, for one who follows the log: it takes larger pages, and null means that none has come in time. Its
-     * request then stays open, so nothing but the same call may come next.
+     * As {@link #read}, for one who follows the log: it takes larger pages, and null means that none has come in time. While it
+     * {@link #isFollowing}, its request is open or its answer is not used up, so nothing but this call, for the next offset, may come.
      */
     @Nullable
     Page follow(long fromOffset, long waitMs) {
@@ -116,12 +122,19 @@ public final class LeaderLog implements AutoCloseable {
             link.send(fetch(fromOffset, FOLLOW_WAIT_MS, FOLLOW_BYTES));
             following = true;
         }
-        AbstractResponse answer = link.poll(waitMs);
-        if (answer == null) {
-            return null;
+        if (followed == null) {
+            AbstractResponse answer = link.poll(waitMs);
+            if (answer == null) {
+                return null;
+            }
+            followed = new Fetched(fromOffset, (FetchResponse) answer);
         }
-        following = false;
-        return pageOf(fromOffset, (FetchResponse) answer);
+        Page page = followed.nextPage(fromOffset);
+        if (!followed.packed.hasNext()) {
+            followed = null;
+            following = false;
+        }
+        return page;
     }
 
     /** Whether a publisher wrote the batch at the stream's tail. Then no message before it has a later ID. */
@@ -169,14 +182,41 @@ public final class LeaderLog implements AutoCloseable {
         return publishers.contains(producerId);
     }
 
-    private Page pageOf(long fromOffset, FetchResponse answer) {
-        FetchResponseData.PartitionData fetched = partitionOf(fromOffset, answer);
-        List<FetchResponseData.AbortedTransaction> toCome =
-                new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
-        Set<Long> aborting = new HashSet<>();
-        List<Batch> batches = new ArrayList<>();
-        long nextOffset = fromOffset;
-        for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
+    /** One answer's batches. They stay packed until they are needed, since compression can hide any number of records. */
+    private final class Fetched {
+        private final Iterator<? extends RecordBatch> packed;
+        private final List<FetchResponseData.AbortedTransaction> toCome;
+        private final Set<Long> aborting = new HashSet<>();
+
+        Fetched(long fromOffset, FetchResponse answer) {
+            FetchResponseData.PartitionData fetched = partitionOf(fromOffset, answer);
+            toCome = new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
+            packed = FetchResponse.recordsOrFail(fetched).batches().iterator();
+        }
+
+        Page nextPage(long fromOffset) {
+            List<Batch> batches = new ArrayList<>();
+            long nextOffset = fromOffset;
+            for (int count = 0; count < PAGE_RECORDS && packed.hasNext(); ) {
+                RecordBatch batch = packed.next();
+                if (hasCommittedRecords(batch)) {
+                    List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = new ArrayList<>();
+                    for (Record record : batch) {
+                        if (record.offset() >= fromOffset) {
+                            records.add(asConsumed(record));
+                        }
+                    }
+                    if (!records.isEmpty()) {
+                        batches.add(new Batch(batch.producerId(), records));
+                    }
+                    count += records.size();
+                }
+                nextOffset = batch.nextOffset();
+            }
+            return new Page(batches, nextOffset);
+        }
+
+        private boolean hasCommittedRecords(RecordBatch batch) {
             batch.ensureValid();
             for (var next = toCome.iterator(); next.hasNext(); ) {
                 FetchResponseData.AbortedTransaction aborted = next.next();
@@ -187,20 +227,10 @@ public final class LeaderLog implements AutoCloseable {
             }
             if (batch.isControlBatch()) {
                 aborting.remove(batch.producerId());
-            } else if (!batch.isTransactional() || !aborting.contains(batch.producerId())) {
-                List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = new ArrayList<>();
-                for (Record record : batch) {
-                    if (record.offset() >= fromOffset) {
-                        records.add(asConsumed(record));
-                    }
-                }
-                if (!records.isEmpty()) {
-                    batches.add(new Batch(batch.producerId(), records));
-                }
+                return false;
             }
-            nextOffset = batch.nextOffset();
+            return !batch.isTransactional() || !aborting.contains(batch.producerId());
         }
-        return new Page(batches, nextOffset);
     }
 
     private ConsumerRecord<ByteBuffer, ByteBuffer> asConsumed(Record record) {

@@ -7,13 +7,16 @@ import io.kestrel.client.Chain;
 import io.kestrel.kafka.FirstRelease;
 import io.kestrel.kafka.History;
 import io.kestrel.kafka.KafkaScenario;
+import io.kestrel.kafka.KafkaSettings;
 import io.kestrel.kafka.Leader;
 import io.kestrel.kafka.broker.Brokers;
+import io.kestrel.kafka.broker.Topics;
 import io.kestrel.kafka.publish.Stranger;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,29 @@ class KafkaSearchTest extends KafkaScenario {
             assertThat(bus.idBeforeNext(STREAM, afterId, TIMEOUT)).isEqualTo(afterId);
             readThrough(bus.read(STREAM, Chain.after(HISTORY.at(afterId))), afterId, 1_000);
         }
+    }
+
+    @Test
+    void aFetchOfCompressedBatchesIsUnpackedAFewAtATime() {
+        var compressing =
+                new KafkaSettings(kafka.bootstrap(), settings.cluster(), Map.of("compression.type", "zstd"), 0);
+        try (Leader leader = new Leader(compressing, STREAM, HISTORY, 1, 1, log).fence()) {
+            for (int id = 1_000; id <= 20_000; id += 1_000) {
+                publish(leader, id);
+            }
+        }
+
+        try (var brokers = new Brokers(settings);
+                var followed = new LeaderLog(brokers, new Topics(brokers).find(topic))) {
+            for (long offset = 0; offset < 20_000; ) {
+                LeaderLog.Page page = followed.follow(offset, 100);
+                if (page != null) {
+                    assertThat(page.nextOffset() - offset).isLessThan(LeaderLog.PAGE_RECORDS + 1_100);
+                    offset = page.nextOffset();
+                }
+            }
+        }
+        readThrough(bus.read(STREAM, Chain.after(0)), 0, 20_000);
     }
 
     @Test
