@@ -14,12 +14,13 @@ final class PostgresServer {
     /** No transaction can turn these on for itself. */
     private static final List<String> SETTINGS = List.of("fsync", "full_page_writes");
 
-    /** Finds unlogged and temporary tables or partitions, and views and foreign tables, whose rows are elsewhere. */
+    /** Finds unlogged and temporary tables, and views and foreign tables, whose rows are elsewhere. Partitions of both kinds inherit. */
     private static final String UNSAFE_TABLES = """
+            WITH RECURSIVE family(member) AS (
+                SELECT CAST(to_regclass(name) AS oid) FROM unnest(ARRAY['%s']) name
+                UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = member)
             SELECT string_agg(relname, ', ' ORDER BY relname) FROM pg_class
-            WHERE (relpersistence <> 'p' OR relkind NOT IN ('r', 'p')) AND oid = ANY (ARRAY(
-                SELECT COALESCE(relid, to_regclass(name)) FROM unnest(ARRAY['%s']) name
-                LEFT JOIN LATERAL pg_partition_tree(to_regclass(name)) ON true))""".formatted(String.join("', '", Schema.POSTGRESQL.tables()));
+            WHERE (relpersistence <> 'p' OR relkind NOT IN ('r', 'p')) AND oid = ANY (ARRAY(TABLE family))""".formatted(String.join("', '", Schema.POSTGRESQL.tables()));
 
     /** One round trip. The microsecond at which the server started names it whatever the URL is, and any role may ask. */
     private static final String QUESTIONS = "SHOW " + String.join("; SHOW ", SETTINGS) + "; " + UNSAFE_TABLES

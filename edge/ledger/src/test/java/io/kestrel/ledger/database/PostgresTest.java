@@ -201,6 +201,7 @@ class PostgresTest extends PostgresContract {
     @ValueSource(
             strings = {
                 "ALTER TABLE marks SET UNLOGGED",
+                "CREATE TABLE marks_1 () INHERITS (marks); CREATE UNLOGGED TABLE marks_2 () INHERITS (marks_1)",
                 "ALTER TABLE marks RENAME TO hidden; CREATE VIEW marks AS TABLE hidden",
                 """
                 ALTER TABLE marks RENAME TO marks_1; ALTER TABLE marks_1 SET UNLOGGED;
@@ -258,7 +259,7 @@ class PostgresTest extends PostgresContract {
                 "GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA public TO junior",
                 "REVOKE TEMPORARY ON DATABASE hardened FROM PUBLIC",
                 "REVOKE ALL ON ALL TABLES IN SCHEMA pg_catalog, information_schema FROM PUBLIC",
-                "GRANT SELECT ON pg_class TO junior",
+                "GRANT SELECT ON pg_class, pg_inherits TO junior",
                 "REVOKE ALL ON FUNCTION pg_terminate_backend, set_config, current_setting(text) FROM PUBLIC");
         var asJunior = new Tables(Database.at(url(port, "hardened", "junior")), CLUSTER);
         try (Poster poster = new Poster(asJunior, new GeneratedBus(10, 0), NOBODY, TRADES)) {

@@ -10,11 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.Set;
 
 /** Refuses a data folder, database or archive whose file system cannot keep what a node promises, before anything is written to it. */
 public final class DataDisks {
-    private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs", "devtmpfs", "rootfs");
     private static final String THROWAWAY = ".throwaway";
 
     private DataDisks() {}
@@ -25,20 +23,30 @@ public final class DataDisks {
     }
 
     public static void requireFit(Path clusterFile, NodeConfig node) throws IOException {
+        requireFit(clusterFile, node, Mounts.own());
+    }
+
+    static void requireFit(Path clusterFile, NodeConfig node, Mounts mounts) throws IOException {
         if (node.group().equals(NodeConfig.GATEWAY) || node.isService()) {
             return;
         }
         // Whatever its database is, a ledger keeps its copy of the requests here.
-        requireLasting(clusterFile, node.name() + "'s data folder", node.dataDir());
+        requireLasting(clusterFile, mounts, node.name() + "'s data folder", node.dataDir());
         if (node.group().equals(NodeConfig.LEDGER)) {
             Optional<Path> database = SqliteFile.of(node);
             if (database.isPresent()) {
                 String origin = node.jdbcUrl().isEmpty() ? "'s database" : "'s jdbc_url";
-                requireLasting(clusterFile, node.name() + origin, database.get());
+                requireLasting(clusterFile, mounts, node.name() + origin, database.get());
+                if (mounts.hasOneAt(database.get())) {
+                    throw new IllegalArgumentException(node.name() + origin + " " + database.get()
+                            + " is a file that is mounted alone, so its lock and write-ahead log would not go with"
+                            + " it; mount its folder instead");
+                }
             }
             if (node.archive().isPresent()) {
                 requireLasting(
                         clusterFile,
+                        mounts,
                         node.name() + "'s archive_dir",
                         node.archive().get().dir());
             }
@@ -49,18 +57,18 @@ public final class DataDisks {
             Path witnesses = node.hosting().witnessDir();
             if (!witnesses.equals(Hosting.PLAIN.witnessDir())
                     && !(Files.isDirectory(witnesses)
-                            && IN_MEMORY.contains(Files.getFileStore(witnesses).type()))) {
+                            && mounts.memoryTypeOf(witnesses).isPresent())) {
                 throw new IllegalArgumentException(node.name() + "'s witness_dir " + witnesses
                         + " must be an existing folder on tmpfs, which a reboot empties");
             }
         }
     }
 
-    private static void requireLasting(Path clusterFile, String what, Path path) throws IOException {
-        String type = Files.getFileStore(nearestExisting(path)).type();
-        if (IN_MEMORY.contains(type) && !Files.exists(clusterFile.resolveSibling(THROWAWAY))) {
+    private static void requireLasting(Path clusterFile, Mounts mounts, String what, Path path) throws IOException {
+        Optional<String> type = mounts.memoryTypeOf(nearestExisting(path));
+        if (type.isPresent() && !Files.exists(clusterFile.resolveSibling(THROWAWAY))) {
             throw new IllegalArgumentException(
-                    what + " " + path + " is on " + type + ", which a reboot empties; put it on a disk");
+                    what + " " + path + " is on " + type.get() + ", which a reboot empties; put it on a disk");
         }
     }
 

@@ -52,6 +52,25 @@ class DataDisksTest {
         assertRefused(ledger(dir, POSTGRESQL, memory), "archive_dir");
     }
 
+    @Test
+    void aTmpfsOverAnotherMountIsRefused() throws IOException {
+        var mounts = new Mounts("1 0 4095:1 / /dev/shm rw shared:1 - ext4 /dev/hidden rw\n"
+                + Files.readString(Path.of("/proc/self/mountinfo")));
+
+        assertThatThrownBy(() -> DataDisks.requireFit(dir.resolve("cluster.toml"), ledger(memory, "", dir), mounts))
+                .hasMessageContaining("is on tmpfs");
+    }
+
+    @Test
+    void aDatabaseThatIsMountedAloneIsRefused() throws IOException {
+        Path folder = Files.createDirectory(dir.resolve("a b")).toRealPath();
+        String point = folder.resolve("ledger.db").toString().replace(" ", "\\040");
+        var mounts = new Mounts("1 0 4095:1 /shared.db " + point + " rw - ext4 /dev/disk rw");
+
+        assertThatThrownBy(() -> DataDisks.requireFit(dir.resolve("cluster.toml"), ledger(folder, "", dir), mounts))
+                .hasMessageContaining("is a file that is mounted alone");
+    }
+
     private void assertRefused(NodeConfig ledger, String what) {
         assertThatThrownBy(() -> DataDisks.requireFit(dir.resolve("cluster.toml"), ledger))
                 .hasMessageContaining("ledger-1's " + what + " " + memory + " is on tmpfs");
