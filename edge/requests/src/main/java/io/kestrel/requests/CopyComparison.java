@@ -11,11 +11,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Has copies of one group's record read all their sealed parts. It compares those that end alike by the stream's checksum there, and
- * others that share IDs by their rows.
+ * Has copies of one group's record read all their sealed parts. It compares those that end alike by the stream's checksum there. It
+ * compares the rows of any that share IDs, unless their files are the same.
  */
 public final class CopyComparison {
-    private record Seen(String holder, RequestSource copy, Summary summary) {
+    private record Seen(String holder, RequestSource copy, Summary summary, long fingerprint) {
         Part part() {
             return summary.part();
         }
@@ -25,8 +25,10 @@ public final class CopyComparison {
         }
     }
 
+    private record Files(Part part, long fingerprint) {}
+
     private final Map<Point, Seen> ends = new HashMap<>();
-    private final Map<Part, Seen> distinct = new LinkedHashMap<>();
+    private final Map<Files, Seen> distinct = new LinkedHashMap<>();
     private final List<String> faults = new ArrayList<>();
     private long lastLife;
 
@@ -37,21 +39,20 @@ public final class CopyComparison {
         List<Part> parts = all.stream().filter(Part::sealed).toList();
         List<Seen> sound = new ArrayList<>();
         for (Part part : parts) {
-            if (!Question.Verdict.CODEC
-                    .decode(copy.ask(new Question.IsSound(part)))
-                    .yes()) {
+            Question.Verdict verdict = Question.Verdict.CODEC.decode(copy.ask(new Question.IsSound(part)));
+            if (!verdict.yes()) {
                 faults.add(holder + " has a damaged file for " + sharedIds(part, part)
                         + ", and now copies it again if it can");
                 continue;
             }
-            var seen = new Seen(holder, copy, RequestRecord.describe(copy, part));
+            var seen = new Seen(holder, copy, RequestRecord.describe(copy, part), verdict.fingerprint());
             sound.add(seen);
             Seen other = ends.putIfAbsent(seen.part().end(), seen);
             if (other != null && !other.summary.last().equals(seen.summary.last()) && areOfOneLog(other, seen)) {
                 faults.add(difference(other, seen));
             }
         }
-        sound.forEach(seen -> distinct.putIfAbsent(seen.part(), seen));
+        sound.forEach(seen -> distinct.putIfAbsent(new Files(seen.part(), seen.fingerprint), seen));
         return parts.size();
     }
 
@@ -64,7 +65,9 @@ public final class CopyComparison {
                 .toList()) {
             open.removeIf(seen -> !seen.part().overlaps(next.part()));
             open.stream()
-                    .filter(seen -> seen.part().lastId() != next.part().lastId())
+                    // If they end at one ID with other checksums, that has been said.
+                    .filter(seen -> seen.part().lastId() != next.part().lastId()
+                            || seen.summary.last().equals(next.summary.last()))
                     .filter(seen -> areOfOneLog(seen, next) && !rowsAgree(seen, next))
                     .forEach(seen -> all.add(difference(seen, next)));
             open.add(next);

@@ -40,7 +40,8 @@ public sealed interface Question {
     @Tag(7)
     record Accept(RecordGap gap) implements Question {}
 
-    record Verdict(boolean yes) {
+    /** @param fingerprint of a sound sealed part's files, or else zero */
+    record Verdict(boolean yes, @Since(8) long fingerprint) {
         static final Codec<Verdict> CODEC = Codec.of(Verdict.class);
     }
 

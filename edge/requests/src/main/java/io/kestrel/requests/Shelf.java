@@ -423,6 +423,20 @@ public final class Shelf {
         }
     }
 
+    /** Equal for sealed parts with the same bytes, and never zero. */
+    long fingerprintOf(Part part) throws IOException {
+        long both = 0;
+        for (PartTable table : PartTable.values()) {
+            int checksum = steadily(() -> {
+                try (ParquetReader reader = ParquetReader.open(fileOf(part, table))) {
+                    return reader.dataChecksum();
+                }
+            });
+            both = both << Integer.SIZE | Integer.toUnsignedLong(checksum);
+        }
+        return both == 0 ? 1 : both;
+    }
+
     private void checkFiles(Part part) throws IOException {
         for (PartTable table : PartTable.values()) {
             steadily(() -> check(fileOf(part, table), part));
@@ -460,9 +474,18 @@ public final class Shelf {
     }
 
     void seal(Path spool, long lastId, Runnable beforeInstalling) throws IOException {
+        try (Drafts drafts = draft(spool, lastId)) {
+            Summary summary = checkAgainst(spool, lastId, drafts);
+            beforeInstalling.run();
+            install(summary, drafts);
+        }
+    }
+
+    Drafts draft(Path spool, long lastId) throws IOException {
         try (var rows = new SpooledRows(spool, cluster, lastId, Question.Filter.ALL)) {
             Summary summary = rows.summary();
-            try (Drafts drafts = drafts(summary.part())) {
+            Drafts drafts = drafts(summary.part());
+            try {
                 for (PartTable table : PartTable.values()) {
                     try (var out = new ParquetWriter(drafts.of(table), table.columns())) {
                         rows.read(table, 0, row -> {
@@ -472,9 +495,25 @@ public final class Shelf {
                         out.finish(Writer.copyOf(Summary.CODEC.encode(summary)).byteArray());
                     }
                 }
-                beforeInstalling.run();
-                install(summary, drafts);
+            } catch (IOException | RuntimeException e) {
+                drafts.close();
+                throw e;
             }
+            return drafts;
+        }
+    }
+
+    /** See {@link SealCheck}. */
+    Summary checkAgainst(Path spool, long lastId, Drafts drafts) throws IOException {
+        try (var rows = new SpooledRows(spool, cluster, lastId, Question.Filter.ALL)) {
+            Summary summary = rows.summary();
+            for (PartTable table : PartTable.values()) {
+                if (!check(drafts.of(table), summary.part()).equals(summary)
+                        || !SealCheck.hasSameRows(drafts.of(table), table, rows)) {
+                    throw new IOException("what was sealed differs from " + spool + "; test this host's memory");
+                }
+            }
+            return summary;
         }
     }
 

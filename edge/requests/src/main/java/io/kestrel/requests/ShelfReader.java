@@ -36,7 +36,7 @@ record ShelfReader(Shelf shelf) implements RequestSource {
         } else if (question instanceof Question.ReadFile read) {
             return from(read.part(), part -> piece(part, read));
         } else if (question instanceof Question.IsSound check) {
-            return from(check.part(), part -> verdict(!part.sealed() || shelf.checkSealed(part)));
+            return from(check.part(), this::soundness);
         } else if (question instanceof Question.IsAccepted asked) {
             return verdict(shelf.hasAccepted(asked.gap()));
         } else if (question instanceof Question.Accept accept) {
@@ -71,7 +71,13 @@ record ShelfReader(Shelf shelf) implements RequestSource {
     }
 
     private static DirectBuffer verdict(boolean yes) {
-        return Question.Verdict.CODEC.encode(new Question.Verdict(yes));
+        return Question.Verdict.CODEC.encode(new Question.Verdict(yes, 0));
+    }
+
+    private DirectBuffer soundness(Part part) throws IOException {
+        return part.sealed() && shelf.checkSealed(part)
+                ? Question.Verdict.CODEC.encode(new Question.Verdict(true, shelf.fingerprintOf(part)))
+                : verdict(!part.sealed());
     }
 
     private interface Reading {

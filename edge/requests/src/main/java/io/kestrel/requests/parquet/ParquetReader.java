@@ -60,6 +60,11 @@ public final class ParquetReader implements Closeable {
         return Base64.getDecoder().decode(footer.key_value_metadata.get(0).value);
     }
 
+    /** Of all but the footer. */
+    public int dataChecksum() {
+        return dataChecksum;
+    }
+
     /** Reads every byte. */
     public void check() throws IOException {
         var crc = new CRC32C();
