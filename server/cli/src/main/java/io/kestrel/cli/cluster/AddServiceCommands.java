@@ -45,6 +45,10 @@ public final class AddServiceCommands {
                     System.out.println("Copy the file and its certificate to "
                             + node.address().host() + ", and start it there.");
                 }
+                grown.config().sites().waiting().stream()
+                        .filter(twin -> !cluster.config().sites().waiting().contains(twin))
+                        .forEach(twin -> System.out.println(
+                                "Its twin at the standby site is " + twin.name() + ", at " + twin.address()));
             }
         }
     }

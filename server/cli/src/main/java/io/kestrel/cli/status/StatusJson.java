@@ -85,6 +85,7 @@ final class StatusJson {
         json.writeObjectField(
                 "lag_ms",
                 standby.lagMs().isPresent() ? Long.valueOf(standby.lagMs().getAsLong()) : null);
+        write(json, "lacks", standby.lacking());
         json.writeEndObject();
     }
 

@@ -14,6 +14,7 @@ import io.kestrel.operations.Creation;
 import io.kestrel.operations.DurableFiles;
 import io.kestrel.operations.Layout;
 import io.kestrel.operations.LoggedGroups;
+import io.kestrel.operations.process.Heaps;
 import io.kestrel.operations.process.Ports;
 import io.kestrel.operations.secrets.OwnKeys;
 import io.kestrel.operations.setup.Setup;
@@ -27,7 +28,6 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,19 +73,7 @@ public final class Growth {
         if (stream.isPresent() && !onKafka) {
             text = ClusterEdits.withStream(text, stream.get(), busGroup == 0 ? emptiestBus(config) : "bus-" + busGroup);
         }
-        Map<NodeConfig, String> added = atServingSite(config, nodes);
-        List<NodeConfig> models = config.sites().waiting().stream()
-                .filter(node -> node.group().equals(kind + "-1"))
-                .toList();
-        int port = Math.max(nextPort(config), firstPort) + 2 * nodes.size();
-        for (int i = 0; i < nodes.size() && !models.isEmpty(); i++) {
-            Address address =
-                    new Address(models.get(i % models.size()).address().host(), port + 2 * i);
-            added.put(
-                    NewSite.twinOf(nodes.get(i), config.sites().standby(), address),
-                    config.sites().standby());
-        }
-        write(cluster, added, text);
+        write(cluster, NewSite.withTwins(config, nodes, kind + "-1"), text);
         return nodes;
     }
 
@@ -110,11 +98,6 @@ public final class Growth {
         }
     }
 
-    /** Replaces the cluster's file with this text and these new nodes, which get certificates if they need them. */
-    static void write(Cluster cluster, List<NodeConfig> nodes, String withoutThem) throws IOException {
-        write(cluster, atServingSite(cluster.config(), nodes), withoutThem);
-    }
-
     /** Its file may have been deleted, so the venue is asked too, unless it is stopped or the node's site is new. */
     private static int lastSerial(Cluster cluster, NodeConfig node, boolean serves) throws IOException {
         int filed = cluster.secrets()
@@ -132,13 +115,7 @@ public final class Growth {
                 .reduce(filed, Math::max);
     }
 
-    private static Map<NodeConfig, String> atServingSite(ClusterConfig config, List<NodeConfig> nodes) {
-        Map<NodeConfig, String> sites = new LinkedHashMap<>();
-        nodes.forEach(node -> sites.put(node, config.sites().serving()));
-        return sites;
-    }
-
-    /** The same, given each node's site. */
+    /** Replaces the cluster's file with this text and these new nodes at their sites. They get certificates if they need them. */
     static void write(Cluster cluster, Map<NodeConfig, String> sites, String withoutThem) throws IOException {
         List<NodeConfig> nodes = List.copyOf(sites.keySet());
         ClusterConfig config = cluster.config();
@@ -150,7 +127,9 @@ public final class Growth {
                     requireNonNull(sites.get(node)),
                     requireNonNull(cluster.file().getParent()));
         }
-        if (ClusterFile.parse(text, cluster.file()).usesTls() != config.usesTls()) {
+        ClusterConfig grown = ClusterFile.parse(text, cluster.file());
+        grown.everyNode().forEach(node -> Heaps.requireEnough(grown, node));
+        if (grown.usesTls() != config.usesTls()) {
             throw new IllegalArgumentException(
                     "this cluster is on loopback without TLS, so it cannot grow to other hosts");
         }

@@ -35,7 +35,7 @@ public final class NewLedgers {
     }
 
     /**
-     * Writes them into the file, with certificates if they are needed.
+     * Writes them and their twins into the file, with certificates if they are needed.
      *
      * @param hosts one for each ledger, or empty for as many as the cluster lacks, beside members of {@code oms-1}
      * @param firstPort or 0 for those above all others
@@ -79,7 +79,7 @@ public final class NewLedgers {
                         Hosting.PLAIN));
             }
         }
-        Growth.write(cluster, ledgers, Files.readString(cluster.file()));
+        Growth.write(cluster, NewSite.withTwins(config, ledgers, "oms-1"), Files.readString(cluster.file()));
         return ledgers;
     }
 

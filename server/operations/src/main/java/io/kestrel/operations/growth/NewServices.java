@@ -22,7 +22,7 @@ public final class NewServices {
     private NewServices() {}
 
     /**
-     * Writes it into the file, with a certificate if it needs one.
+     * Writes it and its twin into the file, with certificates if they need them.
      *
      * @param host or null for that of the first gateway
      * @param firstPort or 0 for those above all others
@@ -48,7 +48,10 @@ public final class NewServices {
         NodeConfig added = group.equals(NodeConfig.FEED)
                 ? feed(name, address, dataDir, heapMib)
                 : api(name, address, dataDir, heapMib);
-        Growth.write(cluster, List.of(added), Files.readString(cluster.file()));
+        Growth.write(
+                cluster,
+                NewSite.withTwins(config, List.of(added), NodeConfig.GATEWAY),
+                Files.readString(cluster.file()));
         return added;
     }
 

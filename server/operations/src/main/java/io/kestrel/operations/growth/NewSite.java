@@ -2,12 +2,15 @@ package io.kestrel.operations.growth;
 
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.NodeConfig;
+import io.kestrel.config.Sites;
 import io.kestrel.ledger.database.Ledgers;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.standby.Keeper;
 import io.kestrel.platform.Address;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +61,50 @@ public final class NewSite {
         return List.copyOf(added.keySet());
     }
 
-    static NodeConfig twinOf(NodeConfig node, String site, Address address) {
+    /**
+     * Places new nodes at the site that serves, and a twin of each at the standby site if there is one.
+     *
+     * @param beside the twins are spread over the standby's hosts that have a node of this group
+     */
+    static Map<NodeConfig, String> withTwins(ClusterConfig config, List<NodeConfig> nodes, String beside) {
+        Sites sites = config.sites();
+        Map<NodeConfig, String> placed = new LinkedHashMap<>();
+        nodes.forEach(node -> placed.put(node, sites.serving()));
+        if (!sites.hasStandby()) {
+            return placed;
+        }
+        List<NodeConfig> there = new ArrayList<>(sites.waiting());
+        List<String> hosts = there.stream()
+                .filter(node -> node.group().equals(beside))
+                .map(node -> node.address().host())
+                .toList();
+        int port = nodes.stream()
+                .flatMap(node -> node.addresses().stream())
+                .mapToInt(address -> address.port() + 1)
+                .reduce(Growth.nextPort(config), Math::max);
+        for (NodeConfig node : nodes) {
+            String host = hosts.stream()
+                    .min(Comparator.comparingLong(each -> countOn(each, node.group(), there)))
+                    .orElse(sites.keeperAt(sites.standby()).address().host());
+            NodeConfig twin = twinOf(node, sites.standby(), new Address(host, port));
+            // A removed node of the same name may have left its twin.
+            if (there.stream().noneMatch(other -> other.name().equals(twin.name()))) {
+                there.add(twin);
+                placed.put(twin, sites.standby());
+                port += twin.addresses().size();
+            }
+        }
+        return placed;
+    }
+
+    private static long countOn(String host, String group, List<NodeConfig> nodes) {
+        return nodes.stream()
+                .filter(node ->
+                        node.group().equals(group) && node.address().host().equals(host))
+                .count();
+    }
+
+    private static NodeConfig twinOf(NodeConfig node, String site, Address address) {
         return node.twin(
                 node.group() + "-" + site + "-" + node.name().replaceFirst("^" + node.group() + "-", ""), address);
     }

@@ -1,6 +1,8 @@
 package io.kestrel.operations.site;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.NodeConfig;
 import io.kestrel.config.Sites;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -21,8 +24,9 @@ import java.util.stream.Collectors;
  * What the standby site's keeper says of itself.
  *
  * @param lagMs the age of what a promotion would keep; empty if there can be none, or the keeper did not answer
+ * @param lacking the kinds of node that only the site that serves has
  */
-public record StandbyStatus(String site, ClusterStatus.NodeState keeper, OptionalLong lagMs) {
+public record StandbyStatus(String site, ClusterStatus.NodeState keeper, OptionalLong lagMs, List<String> lacking) {
     private static final long CURRENT_MS = 5_000;
     private static final Duration CALL = Duration.ofSeconds(2);
 
@@ -40,8 +44,19 @@ public record StandbyStatus(String site, ClusterStatus.NodeState keeper, Optiona
                     return Optional.of(new StandbyStatus(
                             sites.standby(),
                             keeper,
-                            said != null && promotable ? OptionalLong.of(said.standbyLagMs()) : OptionalLong.empty()));
+                            said != null && promotable ? OptionalLong.of(said.standbyLagMs()) : OptionalLong.empty(),
+                            lackingAtStandby(cluster.config())));
                 });
+    }
+
+    private static List<String> lackingAtStandby(ClusterConfig config) {
+        Set<String> there =
+                config.sites().waiting().stream().map(NodeConfig::group).collect(Collectors.toSet());
+        return config.nodes().stream()
+                .map(NodeConfig::group)
+                .filter(group -> !there.contains(group))
+                .distinct()
+                .toList();
     }
 
     /** The cluster must have a standby site. */
@@ -103,7 +118,19 @@ public record StandbyStatus(String site, ClusterStatus.NodeState keeper, Optiona
     }
 
     public String summary() {
-        return state() + alarms().stream().map(alarm -> "; ALARM: " + alarm).collect(Collectors.joining());
+        return state()
+                + lack().map(lack -> "; " + lack).orElse("")
+                + alarms().stream().map(alarm -> "; ALARM: " + alarm).collect(Collectors.joining());
+    }
+
+    /** What a move would leave the venue without, and what to do first. */
+    Optional<String> lack() {
+        return lacking.stream()
+                .findFirst()
+                .map(kind -> "the standby site " + site + " has no " + String.join(" and no ", lacking) + ", so "
+                        + (kind.equals(NodeConfig.GATEWAY)
+                                ? "add one to the file"
+                                : "run add-" + kind + ", which adds one at each site"));
     }
 
     private String state() {

@@ -79,6 +79,10 @@ public final class Switchover {
     /** Once the ledgers have stopped, nothing is trimmed that the standby's ledger lacks. They start again with a {@link FarLedgerWatch}. */
     private void closeTheRecord() throws IOException {
         new SiteSteps(cluster).requireMoveFinished();
+        Optional<String> lack = StandbyStatus.of(cluster).lack();
+        if (lack.isPresent()) {
+            throw new KestrelException("nothing was changed, because " + lack.get());
+        }
         if (!Await.until(Duration.ofSeconds(10), () -> StandbyStatus.of(cluster).isCurrent())
                 || !StandbyStatus.of(cluster).alarms().isEmpty()) {
             throw new KestrelException(
