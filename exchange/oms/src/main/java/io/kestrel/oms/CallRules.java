@@ -29,6 +29,9 @@ final class CallRules {
         if (!refusal.isEmpty()) {
             return refusal;
         }
+        if (call instanceof OmsCall.AskAs ask) {
+            return ask.asked().map(asked -> objection(caller, true, asked)).orElse("");
+        }
         if (call instanceof OmsCall.Admin admin) {
             return caller.equals(admin.by()) ? objection(admin) : "a change must name the key that sends it";
         }
