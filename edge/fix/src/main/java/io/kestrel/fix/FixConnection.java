@@ -63,6 +63,9 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
     /** The logon is answered after this report, the last that an earlier gateway can have sent ahead. */
     private long replayThrough;
 
+    /** Since the trader was last sent anything. Negative until it has been. */
+    private int silentTicks = -1;
+
     private boolean open;
     private boolean parting;
     private boolean turnPlanned;
@@ -122,6 +125,11 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         } else {
             load(new TraderMessage.LoggedOn(loggedOn.lastRequest(), asked.lastReport(), asked.streamId()));
         }
+    }
+
+    @Override
+    public boolean hasAnsweredLogon() {
+        return silentTicks >= 0;
     }
 
     @Override
@@ -283,8 +291,18 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         conversation().onStreamId(session().streamId());
         conversation().tick();
         conversation().engine().tick(hasWaitingMessages());
+        noteSilence();
         serveSoon();
         tickLater();
+    }
+
+    /** A Heartbeat needs a saved sequence number. Engines give up after two silent intervals or more. */
+    private void noteSilence() {
+        if (hasAnsweredLogon()
+                && ++silentTicks * TICK_NS >= TimeUnit.MILLISECONDS.toNanos(logon().heartbeatMs()) * 3 / 2
+                && conversation().outbox.awaitsSave()) {
+            session().onSilenced();
+        }
     }
 
     @Override
@@ -294,7 +312,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
 
     @Override
     protected String symbolOf(String message) {
-        return Engine.field(message, Symbol.FIELD);
+        return Fields.first(message, Symbol.FIELD);
     }
 
     /** A Currency must name the instrument's base, which may have been named since the instrument was listed. */
@@ -303,7 +321,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         if (super.lookUp(message)) {
             return true;
         }
-        if (Engine.field(message, Currency.FIELD).isEmpty()) {
+        if (Fields.first(message, Currency.FIELD).isEmpty()) {
             return false;
         }
         Listings listings = session().listings();
@@ -362,6 +380,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         }
         room.hold(conversation().bytes());
         if (conversation().store.getNextSenderMsgSeqNum() > LAST_SEQUENCE) {
+            session().onSilenced();
             outbox.disconnect();
         }
         if (outbox.isDisconnected() && outbox.isEmpty()) {
@@ -493,6 +512,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
 
     private void writeText(String text) {
         if (!text.isEmpty()) {
+            silentTicks = 0;
             output(text.length()).writeCharSequence(text, StandardCharsets.ISO_8859_1);
         }
     }

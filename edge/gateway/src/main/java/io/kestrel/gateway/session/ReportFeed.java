@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReportFeed implements Reading.Sink {
     private static final long RETRY_NS = 1_000_000_000;
-    private static final int MAX_SESSIONS_PER_ACCOUNT = 16;
+    private static final int MAX_SESSIONS_PER_KEY = 16;
 
     /** Each has a subscription of its own, and a node serves 64 on a link. */
     static final int MAX_BROKERS = 56;
@@ -71,15 +71,22 @@ final class ReportFeed implements Reading.Sink {
         return lastId;
     }
 
+    boolean isFollowing() {
+        return state == State.FOLLOWING;
+    }
+
     long lastIdBefore(long thenNs) {
         return history.lastIdBefore(thenNs);
     }
 
-    /** Has the session log in once its answer is sure to be seen here. Returns false if its account has too many. */
+    /** Has the session log in once its answer is sure to be seen here. Returns false if its key has too many. */
     boolean add(Session session) {
         Session newest = sessions.get(session.account());
         if (!session.watches()
-                && chainOf(newest).stream().filter(other -> !other.watches()).count() >= MAX_SESSIONS_PER_ACCOUNT) {
+                && chainOf(newest).stream()
+                                .filter(other -> !other.watches() && other.identity.equals(session.identity))
+                                .count()
+                        >= MAX_SESSIONS_PER_KEY) {
             return false;
         }
         if (session.hearsMarkets() && hearers.add(session) && hearers.size() == 1) {
@@ -157,7 +164,7 @@ final class ReportFeed implements Reading.Sink {
         for (Session each = sessions.get(account); each != null; each = each.older) {
             Session session = each;
             if (hearsEarly(session)
-                    && session.isLoggedOn()
+                    && session.hasAnsweredLogon()
                     && !session.closed
                     && session.port.queuedBytes() <= Sessions.LEAST_QUEUED_BYTES) {
                 session.guard(() -> session.port.send(answer));
@@ -172,7 +179,7 @@ final class ReportFeed implements Reading.Sink {
     }
 
     private void closeAll(String cause) {
-        all().forEach(session -> session.closeForReturn(cause));
+        all().forEach(session -> session.close(CloseCause.UNAVAILABLE, cause));
         List.copyOf(brokersByHandle.values()).forEach(leg -> leg.session.close(CloseCause.UNAVAILABLE, cause));
     }
 
