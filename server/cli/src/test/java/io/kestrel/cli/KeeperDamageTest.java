@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No damage to a keeper's files lets a promotion undo a confirmed withdrawal unasked. */
 class KeeperDamageTest {
@@ -94,8 +94,8 @@ class KeeperDamageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0"})
-    void theCopyOfAnEarlierReleaseIsPromotedOnlyWhole(String release) throws IOException {
+    @CsvSource({"0.5.0, 1", "0.6.0, 1", "0.7.0, 2"})
+    void theCopyOfAnEarlierReleaseIsPromotedOnlyWhole(String release, int copies) throws IOException {
         PreviousRelease old = new PreviousRelease(release);
         try (TestCluster local = new TestCluster(dir)) {
             Upgrades.create(old, local, " --replicas 1");
@@ -103,7 +103,7 @@ class KeeperDamageTest {
                 old.ok(local, command);
             }
             payOutAndStop(local, command -> old.run(local, command));
-            damageThePayout(local, 1);
+            damageThePayout(local, copies);
             local.run(PROMOTE).failedWith(1, "the log of oms-1 is damaged");
 
             // The refusal has made the second copy, and cut nothing off.
