@@ -10,15 +10,15 @@ import io.kestrel.gateway.session.submit.Submitter;
 import io.kestrel.platform.Key;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.OldRelease;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Submission;
-import java.util.ArrayDeque;
+import io.kestrel.protocol.Writer;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -30,17 +30,13 @@ final class OmsGroup {
      */
     private static final long OUT_OF_SIGHT_NS = 2_600_000_000L;
 
-    private static final long LEASE_NS = TimeUnit.MILLISECONDS.toNanos(Submission.LEASE_MS);
-
-    /** A session that this gateway has closed, and whose trader may return until {@link #inSightNs} is {@code dueNs}. */
-    private record Absent(int account, long token, long dueNs) {}
-
     final int number;
     final Submitter submitter;
     final SharedSubmitter shared;
     final ReportSource source;
     final ReportFeed feed;
     final CatchUp catchUp;
+    final GracePeriods gracePeriods;
     final Listings listings = new Listings(this::call);
     final TraderQueries queries = new TraderQueries(this);
 
@@ -48,12 +44,8 @@ final class OmsGroup {
     private final Caller caller;
     private final Lease lease;
     private final Saves saves;
-    private final ArrayDeque<Absent> absent = new ArrayDeque<>();
     private long ledNs;
-    private long polledNs;
-
-    /** For how long a leader has been in sight, in all. Nobody can log on without one. */
-    private long inSightNs;
+    private boolean judgesKeys;
 
     OmsGroup(Platform platform, ClusterConfig config, int number, Key nodeKey) {
         this.number = number;
@@ -76,11 +68,14 @@ final class OmsGroup {
                 platform::nanoTime,
                 platform::wakeBy);
         this.feed = new ReportFeed(platform, this, source);
-        submitter.onStartingOver(feed::abandonIfFollowing);
         this.catchUp = new CatchUp(platform, feed, source);
         this.ledNs = platform.nanoTime();
-        this.polledNs = ledNs;
         this.lease = new Lease(platform.random().nextLong(), submitter, this::call, ledNs);
+        submitter.onStartingOver(cause -> {
+            feed.abandonIfFollowing(cause);
+            lease.dropLogins();
+        });
+        this.gracePeriods = new GracePeriods(lease, ledNs);
     }
 
     void logIn(
@@ -92,28 +87,14 @@ final class OmsGroup {
             long lastReport,
             long streamId,
             long openedNs) {
-        lease.onLogIn(account, token);
         long unseenId = feed.lastIdBefore(openedNs) + 1;
-        Submission.login(
-                submitter.control(),
-                account,
-                token,
-                keySerial,
-                lease.id,
-                options,
-                lastReport,
-                unseenId,
-                streamId,
-                secret);
+        Writer login = new Writer();
+        Submission.login(login, account, token, keySerial, lease.id, options, lastReport, unseenId, streamId, secret);
+        lease.logIn(account, token, login.view());
     }
 
     void logOut(int account, long token) {
-        Submission.disconnect(submitter.control(), account, token);
-        lease.onLogOut(account, token);
-    }
-
-    void logOutAfterLease(int account, long token) {
-        absent.add(new Absent(account, token, inSightNs + LEASE_NS));
+        lease.logOut(account, token);
     }
 
     boolean isHeldUp() {
@@ -130,6 +111,16 @@ final class OmsGroup {
         return call instanceof OmsCall.StoreNotes store ? -saves.add(store, answer) : send(call, answer);
     }
 
+    /** Asks on a session's behalf. Under earlier rules, only the reports tell of a revocation. */
+    void askAs(BaseSession session, OmsCall.Query query, Consumer<OmsReply> answer) {
+        var judged = new OmsCall.AskAs(session.identity, session.secret, OmsCall.CODEC.encode(query));
+        if (judgesKeys) {
+            send(judged, answer);
+        } else {
+            send(new OmsCall.GetVenue(), venue -> send(judgesKeys ? judged : query, answer));
+        }
+    }
+
     private long send(OmsCall call, Consumer<OmsReply> answer) {
         return caller.call(call instanceof OmsCall.Query, OmsCall.CODEC.encode(call), new Caller.Answer() {
             @Override
@@ -137,6 +128,9 @@ final class OmsGroup {
                 OmsReply reply = OmsReply.CODEC.decode(body);
                 if (reply instanceof OmsReply.Venue && OldRelease.sent(OmsReply.CODEC, reply, body)) {
                     throw new MalformedException(OldRelease.refusal("order management's leader"));
+                }
+                if (reply instanceof OmsReply.Venue venue) {
+                    judgesKeys = Feature.JUDGING_KEYS_OF_QUERIES.isIn(venue.rulesVersion());
                 }
                 // This link may find a new leader before the submitter's does.
                 submitter.onTerm(caller.term());
@@ -168,16 +162,11 @@ final class OmsGroup {
         source.poll(nowNs);
         if (submitter.isInSight()) {
             ledNs = nowNs;
-            inSightNs += nowNs - polledNs;
         } else if (nowNs - ledNs > OUT_OF_SIGHT_NS) {
             ledNs = nowNs;
             feed.abandon("this gateway sees no leader of " + name);
         }
-        polledNs = nowNs;
-        while (!absent.isEmpty() && absent.element().dueNs <= inSightNs) {
-            Absent gone = absent.remove();
-            logOut(gone.account, gone.token);
-        }
+        gracePeriods.poll(nowNs, submitter.isInSight() && feed.isFollowing(), submitter.everConfirmedBytes());
         lease.poll(nowNs);
         submitter.poll(nowNs);
     }
