@@ -12,12 +12,14 @@ import io.kestrel.operations.Layout;
 import io.kestrel.operations.recovery.LostPlaces;
 import io.kestrel.operations.recovery.Survivor;
 import io.kestrel.platform.Link;
+import io.kestrel.platform.Release;
 import io.kestrel.platform.real.EventLoop;
 import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Rules;
 import io.kestrel.stream.Positions;
 import io.kestrel.stream.apply.Rehearsal;
 import java.io.IOException;
@@ -38,6 +40,7 @@ class SurvivorTest {
     private final EventLoop loop;
     private final List<String> said = new ArrayList<>();
     private volatile boolean busElects;
+    private volatile String earlierRelease = "";
 
     SurvivorTest(@TempDir Path dir) throws IOException, SQLException {
         local = new TestCluster(dir);
@@ -87,6 +90,18 @@ class SurvivorTest {
         examine("matching-1-a", "oms-1-c");
 
         assertThat(said).anyMatch(line -> line.startsWith("CANNOT BE KNOWN") && line.contains("oms-1-c"));
+    }
+
+    @Test
+    void aMemberThatCannotApplyTheNewLifeIsUpgradedFirst() throws IOException {
+        start(1, "oms-1-a", "oms-1-b", "oms-1-c", "matching-1-a", "matching-1-b", "bus-1-a", "bus-1-b", "bus-1-c");
+        earlierRelease = "matching-1-b";
+
+        assertThatThrownBy(() -> examine("matching-1-a"))
+                .hasMessageStartingWith("matching-1-b runs an earlier release");
+
+        earlierRelease = "bus-1-a";
+        examine("matching-1-a");
     }
 
     @Test
@@ -157,10 +172,13 @@ class SurvivorTest {
             NodeMessage request = NodeMessage.CODEC.decode(frame);
             if (request instanceof NodeMessage.GetStatus) {
                 send(link, new NodeMessage.Status(status()));
+            } else if (request instanceof NodeMessage.GetRules question) {
+                int known = node.name().equals(earlierRelease) ? 7 : Release.RULES;
+                send(link, new NodeMessage.Reply(question.call(), Rules.CODEC.encode(new Rules(known, 7))));
             } else if (request instanceof NodeMessage.Rehearse rehearse) {
                 leads = busElects && node.group().equals("bus-1");
                 var nothing = new Rehearsal.Findings(
-                        new Positions(List.of(), List.of(), List.of(), 0), List.of(), 0, List.of());
+                        new Positions(List.of(), List.of(), List.of(), 0), List.of(), 0, List.of(), 0);
                 send(
                         link,
                         leads

@@ -71,7 +71,7 @@ public final class LedgerRecord implements RecordSource, AutoCloseable {
         }
     }
 
-    private static Position endIn(RecordSource source, String stream) {
+    public static Position endIn(RecordSource source, String stream) {
         long lastId = source.lastId(stream);
         if (lastId == 0) {
             return Position.START;

@@ -36,12 +36,14 @@ public final class Rehearsal {
      *
      * @param rules the version that it starts
      * @param bans one from order management, unless the node is of 0.6.0
+     * @param sequence see {@link Machine#lastSequence}. It is zero from a node of 0.7.0
      */
     public record Findings(
             Positions positions,
             List<NodeStatus.Input> contradicted,
             @Since(6) int rules,
-            @Since(7) List<KeyBans> bans) {
+            @Since(7) List<KeyBans> bans,
+            @Since(8) long sequence) {
         public static final Codec<Findings> CODEC = Codec.of(Findings.class);
     }
 
@@ -84,7 +86,8 @@ public final class Rehearsal {
                     adapter.positions(),
                     rehearsal.contradicted,
                     adapter.startedRules(),
-                    bansOf.apply(adapter.machine()));
+                    bansOf.apply(adapter.machine()),
+                    adapter.machine().lastSequence());
         } finally {
             adapter.machine().discard();
         }

@@ -58,7 +58,7 @@ final class KeeperProcess {
                     NodeConfig.KEEPER,
                     keeper::status,
                     revoked,
-                    status -> new RowsDesk(loop, keeper::readRows, revoked::contains, status));
+                    status -> new RowsDesk(loop, keeper::readRows, keeper::requests, revoked::contains, status));
             start.serve(revoked);
         }
     }

@@ -13,6 +13,7 @@ import io.kestrel.operations.process.Ports;
 import io.kestrel.operations.standby.FarRows;
 import io.kestrel.operations.standby.Keeper;
 import io.kestrel.protocol.Block;
+import io.kestrel.requests.RequestSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,27 +21,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** The ledger that the standby site's keeper fills. It needs no bus for that, so it may have confirmed changes that nothing else has. */
 final class StandbyLedger implements LaterMessages, AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final RecordSource rows;
+    private final IntFunction<RequestSource> requests;
     private final Runnable closer;
     private final Map<String, Long> lastIds = new HashMap<>();
 
-    private StandbyLedger(RecordSource rows, Runnable closer) {
+    private StandbyLedger(RecordSource rows, IntFunction<RequestSource> requests, Runnable closer) {
         this.rows = rows;
+        this.requests = requests;
         this.closer = closer;
     }
 
     /** It is empty if there is none, or if it is not {@code wanted}. Otherwise this throws unless it can be read. */
     static StandbyLedger open(Cluster cluster, boolean wanted) throws IOException {
         Sites sites = cluster.config().sites();
-        if (!wanted
-                || !sites.hasStandby()
-                || new SiteFolders(cluster).isOutdated(Keeper.ledgerAmong(sites.waiting()))) {
-            return new StandbyLedger(new Copies(List.of()), () -> {});
+        if (!wanted || !exists(cluster)) {
+            return new StandbyLedger(
+                    new Copies(List.of()),
+                    group -> {
+                        throw new IllegalStateException("there is no standby's ledger to read");
+                    },
+                    () -> {});
         }
         NodeConfig keeper = sites.keeperAt(sites.standby());
         try {
@@ -50,12 +57,28 @@ final class StandbyLedger implements LaterMessages, AutoCloseable {
             }
             return ledger;
         } catch (KestrelException e) {
-            throw new KestrelException(
-                    "the ledger of the standby site must be read, since it may have confirmed changes that nothing else has: "
-                            + e.getMessage() + "\nSee that " + keeper.name()
-                            + " runs, and run this again. If that site is lost too, add --without-standby.",
-                    e);
+            throw unread(cluster, e);
         }
+    }
+
+    static boolean exists(Cluster cluster) throws IOException {
+        Sites sites = cluster.config().sites();
+        return sites.hasStandby() && !new SiteFolders(cluster).isOutdated(Keeper.ledgerAmong(sites.waiting()));
+    }
+
+    static KestrelException unread(Cluster cluster, KestrelException cause) {
+        Sites sites = cluster.config().sites();
+        return new KestrelException(
+                "the ledger of the standby site must be read, since it may have confirmed changes that nothing else has: "
+                        + cause.getMessage() + "\nSee that "
+                        + sites.keeperAt(sites.standby()).name()
+                        + " runs, and run this again. If that site is lost too, add --without-standby.",
+                cause);
+    }
+
+    /** Only for one that {@link #exists}. */
+    RequestSource requests(int omsGroup) {
+        return requests.apply(omsGroup);
     }
 
     RecordSource rows() {
@@ -86,10 +109,11 @@ final class StandbyLedger implements LaterMessages, AutoCloseable {
 
     private static StandbyLedger reach(Cluster cluster, NodeConfig keeper) throws IOException {
         if (!cluster.isLocal(keeper) || runs(cluster, keeper)) {
-            return new StandbyLedger(new LedgerClient(cluster.node(keeper.name())), () -> {});
+            var client = new LedgerClient(cluster.node(keeper.name()));
+            return new StandbyLedger(client, client::requests, () -> {});
         }
         FarRows stored = FarRows.ofStoppedKeeper(cluster.config());
-        return new StandbyLedger(stored, stored::close);
+        return new StandbyLedger(stored, stored::requests, stored::close);
     }
 
     private static boolean runs(Cluster cluster, NodeConfig keeper) throws IOException {

@@ -15,6 +15,7 @@ import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Rules;
 import io.kestrel.protocol.Streams;
 import io.kestrel.stream.Positions;
 import io.kestrel.stream.apply.Rehearsal;
@@ -35,6 +36,7 @@ import java.util.stream.Stream;
 public final class Survivor {
     private static final Duration CALL = Duration.ofSeconds(30);
     private static final Duration REHEARSAL = Duration.ofMinutes(10);
+    private static final int STARTS_LIVES_SINCE_RULES = 8;
 
     private final Cluster cluster;
     private final String name;
@@ -121,15 +123,16 @@ public final class Survivor {
         if (status.leader(group).isPresent()) {
             throw new KestrelException(group + " has a leader, which admits members as they catch up");
         }
+        requireThisRelease(cluster, followersOf(status), "cannot apply the entry that starts " + group + "'s new life");
         if (Streams.kind(group).equals("bus")) {
             // It holds only copies of what senders have committed, so it can be behind but never wrong.
             report.accept(
                     "Senders will refill the bus. If it is behind a trim point, or has lost consumers, run repair-bus.");
         } else {
             requireNoBetterMember(status, node.status(CALL));
-            Witnesses witnesses = new Witnesses(cluster, name, lost, report);
+            Witnesses witnesses = new Witnesses(cluster, name, readsStandby, lost, report);
             others.putAll(witnesses.ask(status));
-            Positions own = requireNothingMissing();
+            Positions own = requireNothingMissing(status, witnesses);
             if (Streams.kind(group).equals("oms")) {
                 lostChanges(own).forEach(change -> report.accept("WILL BE LOST: " + change));
                 if (!revoked.isEmpty()) {
@@ -140,6 +143,26 @@ public final class Survivor {
                 }
                 witnesses.askForBans(status).forEach(this::keep);
                 describeUnseenLoss(status, own);
+            }
+        }
+    }
+
+    /** The running nodes that apply the group's log. */
+    private List<NodeState> followersOf(ClusterStatus status) {
+        boolean kept = !Streams.kind(group).equals("bus");
+        return status.nodes().stream()
+                .filter(node -> node.replica() != null)
+                .filter(node ->
+                        node.group().equals(group) || (kept && node.config().isKeeper()))
+                .toList();
+    }
+
+    static void requireThisRelease(Cluster cluster, List<NodeState> nodes, String fault) {
+        for (NodeState node : nodes) {
+            Rules rules = Rules.CODEC.decode(cluster.node(node.name()).control(NodeMessage.GetRules::new, CALL));
+            if (rules.known() < STARTS_LIVES_SINCE_RULES) {
+                throw new KestrelException(
+                        node.name() + " runs an earlier release, which " + fault + ". Restart it on this one");
             }
         }
     }
@@ -273,7 +296,7 @@ public final class Survivor {
                 .toList();
     }
 
-    /** Logons and refusals reach no other group. Only a gateway that has run since can have seen some of them. */
+    /** Only a gateway that has run since can have seen reports that reached no other group and no record. */
     private void describeUnseenLoss(ClusterStatus status, Positions own) {
         String reports = Streams.reports(Streams.source(group));
         long heldId = own.output(reports).last().id();
@@ -284,8 +307,10 @@ public final class Survivor {
                             .id()
                     : 0;
             if (seenId > heldId) {
-                report.accept("WILL BE LOST: " + reports + ": " + Wiring.range(heldId, seenId)
-                        + ", logons or refusals that " + gateway.name() + " has seen. Another member may hold them.");
+                report.accept(
+                        "WILL BE LOST: " + reports + ": " + Wiring.range(heldId, seenId) + ", reports that "
+                                + gateway.name()
+                                + " has seen. Another member may hold them. They are logons or refusals, or if matching has lost entries too, perhaps accepted orders and fills.");
             }
         }
         report.accept(
@@ -294,7 +319,7 @@ public final class Survivor {
     }
 
     /** Returns where its log leads. */
-    private Positions requireNothingMissing() throws IOException {
+    private Positions requireNothingMissing(ClusterStatus status, Witnesses witnesses) throws IOException {
         Rehearsal.Findings own = rehearse(cluster, name, tails());
         requireEveryGroupInTheFile(own.positions());
         exchanges = Streams.kind(group).equals("oms")
@@ -323,11 +348,13 @@ public final class Survivor {
                     .forEach(input -> missing.add(input.name() + ": its log gives other messages than " + other
                             + " has through ID " + input.tail().id()));
         });
+        missing.addAll(witnesses.recordedBeyond(status, own));
         if (!missing.isEmpty()) {
             missing.addAll(Streams.kind(group).equals("oms") ? lostChanges(own.positions()) : List.of());
             throw new KestrelException(name + " lacks committed entries:\n  " + String.join("\n  ", missing)
                     + "\nIt is not admitted, because it would give those IDs to other messages. Try another member of "
-                    + group + ", or restore the cluster from a backup.");
+                    + group + (cluster.config().sites().hasStandby() ? ", promote the standby site" : "")
+                    + ", or restore the cluster from a backup.");
         }
         report.accept(name + " holds every order, result and trade that " + String.join(", ", others.keySet())
                 + " have had from " + group);

@@ -11,14 +11,20 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus;
 import io.kestrel.operations.ClusterStatus.NodeState;
 import io.kestrel.operations.LedgerRecord;
+import io.kestrel.operations.RecordedRequests;
+import io.kestrel.operations.standby.Keeper;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
+import io.kestrel.requests.Matched;
+import io.kestrel.requests.RequestSource;
 import io.kestrel.stream.Positions;
+import io.kestrel.stream.apply.Rehearsal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,24 +36,31 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Asks the other groups, Kafka and the ledgers what they hold, to compare a survivor with. Silence never counts as holding nothing. */
+/** Asks the other groups, Kafka and the ledgers, the standby site's too, what they hold, to compare a survivor with. Silence never counts as holding nothing. */
 final class Witnesses {
     private static final Duration CALL = Duration.ofSeconds(30);
+    private static final Duration LOADING = Duration.ofSeconds(10);
 
     private final Cluster cluster;
     private final String name;
     private final String group;
+    private final boolean readsStandby;
     private final LostPlaces lost;
     private final Consumer<String> report;
     private final Map<String, Positions> others = new TreeMap<>();
     private final List<KeyBans> bans = new ArrayList<>();
+    private final RecordedMatches recorded = new RecordedMatches();
+
+    /** Of the members of groups without a leader. */
+    private final Map<String, Long> sequences = new TreeMap<>();
 
     /** Asks one group. */
     private interface Question {
         void ask(ClusterStatus status, String other) throws IOException;
     }
 
-    Witnesses(Cluster cluster, String survivor, LostPlaces lost, Consumer<String> report) {
+    Witnesses(Cluster cluster, String survivor, boolean readsStandby, LostPlaces lost, Consumer<String> report) {
+        this.readsStandby = readsStandby;
         this.lost = lost;
         this.cluster = cluster;
         this.name = survivor;
@@ -63,7 +76,10 @@ final class Witnesses {
             }
         }
         for (NodeConfig ledger : Ledgers.all(cluster.config())) {
-            askLedger(ledger);
+            askLedger(status, ledger);
+        }
+        if (readsStandby && StandbyLedger.exists(cluster)) {
+            askStandby(status);
         }
         if (!cluster.config().kafka().isEmpty()) {
             askKafka();
@@ -72,6 +88,43 @@ final class Witnesses {
             others.forEach((holder, held) -> held.inputs().forEach(input -> requireSenderHolds(status, holder, input)));
         }
         return others;
+    }
+
+    /**
+     * A line for each thing that a record of requests has of matching, and that the survivor's admission would lose. A survivor of
+     * order management lacks what no member of a matching group has, since matching has all that it was told.
+     */
+    List<String> recordedBeyond(ClusterStatus status, Rehearsal.Findings own) {
+        if (Streams.kind(group).equals("matching")) {
+            return recorded.beyond(Streams.source(group), matchedBy(group, own.positions(), own.sequence()));
+        }
+        List<String> lines = new ArrayList<>();
+        for (String matching : new Wiring(cluster.config()).ofKind("matching")) {
+            if (others.containsKey(matching)) {
+                continue;
+            }
+            List<NodeState> members = status.group(matching).stream()
+                    .filter(member -> others.containsKey(member.name()))
+                    .toList();
+            Matched held = members.stream()
+                    .map(member -> matchedBy(
+                            matching,
+                            requireNonNull(others.get(member.name())),
+                            requireNonNull(sequences.get(member.name()))))
+                    .reduce(Matched.NOTHING, Matched::max);
+            List<String> lacking = recorded.beyond(Streams.source(matching), held);
+            if (!lacking.isEmpty()) {
+                Survivor.requireThisRelease(cluster, members, "cannot say which requests it has accepted");
+            }
+            lacking.forEach(line -> lines.add(line + ", and no member of " + matching + " has"));
+        }
+        return lines;
+    }
+
+    private static Matched matchedBy(String matching, Positions held, long sequence) {
+        return new Matched(
+                sequence,
+                held.output(Streams.results(Streams.source(matching))).last().id());
     }
 
     /** What the other order-management groups hold against keys. Each may be the last to know of a revocation or a claim. */
@@ -127,7 +180,7 @@ final class Witnesses {
         }
     }
 
-    private void askLedger(NodeConfig ledger) throws IOException {
+    private void askLedger(ClusterStatus status, NodeConfig ledger) throws IOException {
         List<NodeStatus.Input> tails = new ArrayList<>();
         try {
             for (String stream : Ledgers.streams(cluster.config())) {
@@ -135,11 +188,61 @@ final class Witnesses {
                     tails.add(tailAt(stream, LedgerRecord.endIn(cluster, ledger, stream)));
                 }
             }
+            others.put(ledger.name(), new Positions(tails, List.of(), List.of(), 0));
+            for (int oms = 1; oms <= cluster.config().groups("oms"); oms++) {
+                var record = new RecordedRequests(cluster, oms);
+                askRecord(
+                        status,
+                        ledger.name(),
+                        oms,
+                        record.copies().get(record.possibleHolders().indexOf(ledger)));
+            }
         } catch (KestrelException e) {
             requireNamedLost(ledger.name(), Map.of(ledger.name(), String.valueOf(e.getMessage())));
-            return;
         }
-        others.put(ledger.name(), new Positions(tails, List.of(), List.of(), 0));
+    }
+
+    /** Its changes are compared apart, since it needs no bus to get them. */
+    private void askStandby(ClusterStatus status) throws IOException {
+        String ledger = Keeper.ledgerAmong(cluster.config().sites().waiting()).name();
+        List<NodeStatus.Input> tails = new ArrayList<>();
+        try (StandbyLedger standby = StandbyLedger.open(cluster, true)) {
+            try {
+                for (int oms = 1; oms <= cluster.config().groups("oms"); oms++) {
+                    tails.add(tailAt(Streams.trades(oms), LedgerRecord.endIn(standby.rows(), Streams.trades(oms))));
+                    askRecord(status, ledger, oms, standby.requests(oms));
+                }
+            } catch (KestrelException e) {
+                throw StandbyLedger.unread(cluster, e);
+            }
+        }
+        others.put(ledger, new Positions(tails, List.of(), List.of(), 0));
+    }
+
+    /** A ledger that has just started gets time to find its files. */
+    private void askRecord(ClusterStatus status, String ledger, int oms, RequestSource copy) throws IOException {
+        var held = new Recorded.Point(cluster.config().generation() * Epoch.FIRST_LIFE, committedRequests(status, oms));
+        Optional<Map<Integer, Matched>> shown = Await.value(LOADING, () -> {
+            try {
+                return Optional.of(Matched.beyond(copy, held));
+            } catch (KestrelException e) {
+                return Optional.empty();
+            }
+        });
+        recorded.add(ledger, shown.orElseGet(() -> Matched.beyond(copy, held)));
+    }
+
+    /** The record need not be read through this ID, as a member that is compared anyway has applied it. */
+    private long committedRequests(ClusterStatus status, int oms) {
+        return status.group("oms-" + oms).stream()
+                .filter(member -> !member.group().equals(group) || member.name().equals(name))
+                .flatMap(member -> Stream.ofNullable(member.replica()))
+                .mapToLong(member -> Positions.of(member)
+                        .output(Streams.requests(oms))
+                        .last()
+                        .id())
+                .max()
+                .orElse(0);
     }
 
     private void requireNamedLost(String witness, Map<String, String> silent) {
@@ -177,13 +280,13 @@ final class Witnesses {
                 .ifPresentOrElse(
                         leader ->
                                 others.put(other, withoutGuests(other, Positions.of(requireNonNull(leader.replica())))),
-                        () -> membersToRehearse(status, other)
-                                .forEach(member -> others.put(
-                                        member.name(),
-                                        withoutGuests(
-                                                other,
-                                                Survivor.rehearse(cluster, member.name(), List.of())
-                                                        .positions()))));
+                        () -> membersToRehearse(status, other).forEach(this::askMember));
+    }
+
+    private void askMember(NodeState member) {
+        Rehearsal.Findings found = Survivor.rehearse(cluster, member.name(), List.of());
+        others.put(member.name(), withoutGuests(member.group(), found.positions()));
+        sequences.put(member.name(), found.sequence());
     }
 
     private List<NodeState> membersToRehearse(ClusterStatus status, String other) {

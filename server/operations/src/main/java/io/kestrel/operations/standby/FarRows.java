@@ -12,17 +12,23 @@ import io.kestrel.ledger.record.RecordSource;
 import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.real.disk.FileDisk;
 import io.kestrel.platform.real.disk.PrivateFiles;
+import io.kestrel.requests.RequestSource;
+import io.kestrel.requests.Shelf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the rows of the standby site's first ledger, on its host. For one thread. */
+/** Reads the rows and the requests of the standby site's first ledger, on its host. For one thread. */
 public final class FarRows implements RecordSource, AutoCloseable {
+    private final NodeConfig ledger;
+    private final String cluster;
     private final Tables tables;
 
-    FarRows(Database database, String cluster) {
+    FarRows(NodeConfig ledger, Database database, String cluster) {
+        this.ledger = ledger;
+        this.cluster = cluster;
         tables = new Tables(database, cluster);
     }
 
@@ -40,7 +46,7 @@ public final class FarRows implements RecordSource, AutoCloseable {
                 throw unreadable(e);
             }
         }
-        return new FarRows(database, config.id());
+        return new FarRows(ledger, database, config.id());
     }
 
     @Override
@@ -49,6 +55,15 @@ public final class FarRows implements RecordSource, AutoCloseable {
             return tables.in(stream, posted -> posted.read(afterId));
         } catch (SQLException | MalformedException e) {
             throw unreadable(e);
+        }
+    }
+
+    /** It answers from the files as they are when this is called. */
+    public RequestSource requests(int omsGroup) {
+        try {
+            return new Shelf(ledger.dataDir(), cluster, omsGroup).stopped();
+        } catch (IOException e) {
+            throw new KestrelException("its record of requests cannot be read: " + e, e);
         }
     }
 

@@ -16,6 +16,7 @@ import io.kestrel.protocol.NodeStatus;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.folder.Mirror;
+import io.kestrel.requests.RequestSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,7 +76,7 @@ public final class Keeper {
         this.connections = connections;
         ledger = ledgerAmong(config.sites().waiting());
         database = Database.of(ledger);
-        rows = new FarRows(database, config.id());
+        rows = new FarRows(ledger, database, config.id());
         writer = platform.worker("write");
         applier = platform.worker("apply");
         recorder = platform.worker("record");
@@ -115,6 +116,11 @@ public final class Keeper {
             LockSupport.parkNanos(APPLY_REST_NS);
         }
         return rows.read(stream, afterId);
+    }
+
+    /** Likewise, its ledger's record of a group's requests. */
+    public RequestSource requests(int omsGroup) {
+        return rows.requests(omsGroup);
     }
 
     /** It waits for something only while it could not be promoted. Its inputs say how far its ledger has come. */
