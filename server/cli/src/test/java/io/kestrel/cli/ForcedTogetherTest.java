@@ -89,7 +89,8 @@ class ForcedTogetherTest {
         Path matching = disks.copyOf("matching-1-a");
         local.ok("stop bus-1-a");
         meanwhile.run();
-        local.ok("stop oms-1-a matching-1-a");
+        local.ok("stop oms-1-a");
+        local.ok("stop matching-1-a");
         local.ok("start bus-1-a");
         local.leaderOf("bus-1");
         disks.startOn("matching-1-a", matching);
