@@ -10,6 +10,7 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.websocket.JsonFields;
 import io.kestrel.websocket.JsonMessage;
 import io.kestrel.websocket.MarketData;
+import io.kestrel.websocket.OpenSockets;
 import io.kestrel.websocket.WebSocketServer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -92,6 +93,8 @@ final class FeedConnection extends ChannelInboundHandlerAdapter
         if (event instanceof WebSocketServerProtocolHandler.HandshakeComplete) {
             upgraded = true;
             context.pipeline().remove(StrangerLimit.class);
+        } else if (OpenSockets.STOPPING.equals(event)) {
+            loop.execute(() -> end(CloseCause.UNAVAILABLE, OpenSockets.STOPPING));
         }
     }
 

@@ -9,6 +9,7 @@ import io.kestrel.platform.real.StrangerLimit;
 import io.kestrel.platform.real.Tls;
 import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
+import io.kestrel.websocket.OpenSockets;
 import io.kestrel.websocket.WebSocketServer;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
@@ -39,6 +40,8 @@ public final class FeedServer {
     private static final int READ_BYTES = 2 << 10;
 
     private record Lane(EventLoop loop, Directory directory, Distributor distributor) {}
+
+    public final OpenSockets sockets = new OpenSockets();
 
     private final MemoryPool subscriptions;
     private final FeedConnections seats;
@@ -140,6 +143,7 @@ public final class FeedServer {
             }
             var connection = new FeedConnection(lane.loop, channel, lane.directory, lane.distributor);
             WebSocketServer.addCodecs(channel.pipeline(), connection).addLast(connection);
+            sockets.add(channel);
         }
     }
 }

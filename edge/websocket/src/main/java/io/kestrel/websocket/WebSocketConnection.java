@@ -78,6 +78,9 @@ final class WebSocketConnection extends TextConnection<JsonFields>
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         upgraded |= event instanceof WebSocketServerProtocolHandler.HandshakeComplete;
+        if (OpenSockets.STOPPING.equals(event)) {
+            endLater(CloseCause.UNAVAILABLE, OpenSockets.STOPPING);
+        }
     }
 
     @Override

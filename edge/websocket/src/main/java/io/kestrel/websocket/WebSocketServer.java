@@ -46,12 +46,15 @@ public final class WebSocketServer {
     private WebSocketServer() {}
 
     /** Call it on the first server's loop. Connections are dealt to the servers, each of which has its own market data. */
-    public static void listen(
+    public static OpenSockets listen(
             List<TextServer> servers, Function<TextServer, MarketData> markets, Address address, Tls tls) {
+        var sockets = new OpenSockets();
         servers.get(0).listen(address, tls, servers, (server, pipeline) -> {
             var connection = new WebSocketConnection(server, markets.apply(server), pipeline.channel());
             addCodecs(pipeline, connection).addLast(connection);
+            sockets.add(pipeline.channel());
         });
+        return sockets;
     }
 
     /** The next handler gets each message as a string. */

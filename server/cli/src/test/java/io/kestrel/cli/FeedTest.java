@@ -18,6 +18,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -158,6 +159,25 @@ class FeedTest {
             test.awaitStatus(
                     "the feed to be ready",
                     status -> !status.node("feed-1").note().contains("behind matching"));
+        }
+    }
+
+    @Test
+    void aGatewayAndAFeedThatAreStoppedSaySo() throws Exception {
+        try (var test = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --feeds 1");
+                Cluster cluster = test.open();
+                BurstSocket trader = BurstSocket.logOn(cluster, 1, 300_000);
+                BurstSocket subscriber = new BurstSocket(cluster.config().node("feed-1"))) {
+            subscriber.send(BurstSocket.frames(List.of("{'type':'get_instruments'}")));
+            subscriber.next();
+
+            test.ok("stop gateway-1");
+            test.ok("stop feed-1");
+
+            for (BurstSocket socket : List.of(trader, subscriber)) {
+                while (!socket.next().contains("this node is stopping")) {}
+                assertThat(socket.nextFrame().status()).isEqualTo(1013);
+            }
         }
     }
 

@@ -48,6 +48,7 @@ final class FeedProcess {
                 first,
                 node.listening(node.ports().webSocket()),
                 start.cluster().secrets().nodeTls(node));
+        server.sockets.closeAtExit();
         start.answerStatus(NodeConfig.FEED, trouble, revoked);
         start.serve(revoked);
     }

@@ -47,10 +47,11 @@ final class TextPorts {
             }
             if (ports.webSocket() != 0) {
                 WebSocketServer.listen(
-                        servers,
-                        server -> requireNonNull(markets.get(server)),
-                        start.node().listening(ports.webSocket()),
-                        tls);
+                                servers,
+                                server -> requireNonNull(markets.get(server)),
+                                start.node().listening(ports.webSocket()),
+                                tls)
+                        .closeAtExit();
             }
             return servers;
         });
