@@ -30,8 +30,11 @@ public record OrderSearch(RequestRecord record, RequestName name, List<OmsReply.
 
     public sealed interface Finding {}
 
-    /** No order was entered or refused under the ID. */
+    /** No request was decided under the ID. */
     public record Absent() implements Finding {}
+
+    /** It was a request of another kind, such as a cancel or an amend. */
+    public record NoOrder(Outcome outcome) implements Finding {}
 
     public record Refused(long request, Outcome outcome) implements Finding {}
 
@@ -67,7 +70,7 @@ public record OrderSearch(RequestRecord record, RequestName name, List<OmsReply.
     private Finding follow(long[] request, Point entered, Point after, long fromMs) {
         long action = RequestTable.ACTION.of(request);
         if (action != Columns.code(Action.NEW) && action != Columns.code(Action.REPLACE)) {
-            return new Absent();
+            return new NoOrder(RequestTable.refusalIn(request).orElse(Outcome.ACCEPTED));
         }
         Optional<Outcome> refusal = RequestTable.refusalIn(request);
         if (refusal.isPresent()) {

@@ -68,7 +68,7 @@ final class OrderSearchTest {
             assertThat(found.get(found.size() - 1))
                     .isEqualTo(
                             !known.isOrder()
-                                    ? new OrderSearch.Absent()
+                                    ? new OrderSearch.NoOrder(known.answer().outcome())
                                     : known.closed().isEmpty()
                                             ? new OrderSearch.Refused(
                                                     number, known.answer().outcome())

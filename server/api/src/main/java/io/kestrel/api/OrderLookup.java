@@ -67,6 +67,8 @@ record OrderLookup(Backend backend, OmsClient holder, RequestName name, ObjectNo
                     .put("next", open.next().life() + "-" + open.next().id());
         } else if (found instanceof OrderSearch.Undone) {
             throw new Refusal(404, "a recovery has undone the order with this \"client_order_id\"").as("undone", true);
+        } else if (found instanceof OrderSearch.NoOrder other) {
+            throw noOrder(other.outcome().label(), true);
         } else if (found instanceof OrderSearch.Absent) {
             throw mayBeNumbered ? untracked().as("not_kept", true) : absent();
         }
