@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Trade;
 import io.kestrel.protocol.metrics.Metric;
+import io.kestrel.simulator.exchange.Exchange;
+import io.kestrel.simulator.exchange.ExchangeSize;
 import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
@@ -40,6 +42,30 @@ class WallClockTest {
                     .containsExactly(wrong);
             assertThat(wrong.measure().isReady()).isTrue();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3_600_000, -3_600_000})
+    void aNewGroupTakesNoDateFromTwoClocksThatDiffer(long errorMs) {
+        var world = new World(1);
+        var exchange = new Exchange(world, ExchangeSize.of(3));
+        List<SimReplica> members = exchange.group("oms-1").replicas();
+        members.get(0).host().jumpWallClock(errorMs);
+        members.subList(0, 2).forEach(member -> member.host().start());
+        world.runFor(5 * World.SECONDS);
+
+        assertThat(members.subList(0, 2))
+                .allSatisfy(member ->
+                        assertThat(member.status().orElseThrow().waitingFor()).contains("correct the clock"));
+
+        long fromMs = members.get(2).host().epochMillis();
+        exchange.open();
+        exchange.trade(50);
+        exchange.drainAndAudit();
+        long toMs = members.get(2).host().epochMillis();
+        assertThat(exchange.wiretap().stream("trades-1").decode(in -> new Trade().read(in).timeMs))
+                .isNotEmpty()
+                .allSatisfy(timeMs -> assertThat(timeMs).isBetween(fromMs, toMs));
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class Candidate implements Role {
     private final Roles roles;
     private final Candidacy candidacy;
     private final Tutor tutor;
+    private final GroupClock clock;
     private final long campaign;
     private final Map<String, PeerMessage.Standing> preVotes = new HashMap<>();
     private final Map<String, PeerMessage.Standing> votes = new HashMap<>();
@@ -48,7 +50,8 @@ final class Candidate implements Role {
             Peers peers,
             Roles roles,
             Candidacy candidacy,
-            Tutor tutor) {
+            Tutor tutor,
+            GroupClock clock) {
         this.platform = platform;
         this.settings = settings;
         this.history = history;
@@ -56,6 +59,7 @@ final class Candidate implements Role {
         this.roles = roles;
         this.candidacy = candidacy;
         this.tutor = tutor;
+        this.clock = clock;
         this.campaign = platform.random().nextLong();
         this.deadlineNs = platform.nanoTime() + roles.electionWaitNs();
         preVotes.put(settings.name(), history.standing());
@@ -68,7 +72,10 @@ final class Candidate implements Role {
     @Override
     public void poll(long nowNs) {
         noteReplay(settings.name(), candidacy.isReplaying());
-        if (pre && !awaitsReplay() && isEnough(preVotes)) {
+        if (pre
+                && !awaitsReplay()
+                && isEnough(preVotes)
+                && clock.objectionToLeading().isEmpty()) {
             byAll = !isMajority(preVotes);
             roles.noteElection(byAll);
             stand();
@@ -238,6 +245,10 @@ final class Candidate implements Role {
         }
         if (awaitsReplay() && isEnough(preVotes)) {
             return String.join(" or ", new TreeSet<>(replaying)) + " to replay its log";
+        }
+        Optional<String> date = clock.objectionToLeading();
+        if (date.isPresent() && isEnough(preVotes)) {
+            return date.get();
         }
         if (silent.isEmpty() && roles.vetting().isWanted(platform.nanoTime())) {
             return "most nodes of another group to confirm its group's members, or all if they have rebooted too,"

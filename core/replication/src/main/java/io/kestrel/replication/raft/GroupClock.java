@@ -9,6 +9,8 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
 
 /**
  * The date that a leader gives its entries. It runs on monotonic clocks, and is handed from leader to leader. The leader
@@ -33,7 +35,9 @@ public final class GroupClock {
     private final WallClocks clocks;
     private final KeptDate date;
     private final SendersDates senders = new SendersDates();
+    private Predicate<DirectBuffer> setsDate = command -> false;
     private boolean followsSenders;
+    private boolean heardUndated;
     private boolean leading;
     private long nextAskMs;
     private long askedTerm;
@@ -57,7 +61,7 @@ public final class GroupClock {
         this.peers = peers;
         this.applier = applier;
         clocks = new WallClocks(platform, settings.name(), history.membership);
-        date = new KeptDate(pad, history.term());
+        date = new KeptDate(pad, history.log, history.term());
         nextAskMs = nowMs();
     }
 
@@ -84,10 +88,15 @@ public final class GroupClock {
         followsSenders = true;
     }
 
+    /** Says which command is logged right after {@link #takeSource}. */
+    public void markSettingsBy(Predicate<DirectBuffer> command) {
+        setsDate = command;
+    }
+
     /**
      * On a leader: another group's call.
      *
-     * @param dateMs its date at the sending, or zero from 0.6.0, and then a group without a date takes its clocks
+     * @param dateMs its date at the sending, or zero from 0.6.0, and then this group's clocks stand for it
      * @param doubtMs how much later it thinks that the date may be
      */
     public void onSender(String sender, long dateMs, long doubtMs, long longestWaitMs) {
@@ -99,6 +108,7 @@ public final class GroupClock {
             if (!date.isKnown()) {
                 takeClocks(stampedMs - nowMs);
             }
+            heardUndated = true;
             return;
         }
         var told = new Offsets(dateMs - nowMs, dateMs + longestWaitMs - nowMs);
@@ -128,18 +138,47 @@ public final class GroupClock {
         steer();
     }
 
+    /** What a member without a date waits for before it stands. Of two clocks that differ, nothing says which is right. */
+    Optional<String> objectionToLeading() {
+        if (date.isKnown() || followsSenders) {
+            return Optional.empty();
+        }
+        long logOffsetMs = applier.lastTimeMs() - nowMs();
+        return clocks.median()
+                .map(median -> median.mostMs() - earliestClockMs(median, logOffsetMs))
+                .filter(apartMs -> apartMs > FOLLOWED_MS)
+                .map(apartMs -> "a date, since the clocks of the members that answer are " + apartMs / 1_000
+                        + " s apart. Start the other members, or correct the clock that is wrong");
+    }
+
     void onElected() {
         leading = true;
         disputedMs = 0;
         senders.clear();
         stampedMs = applier.lastTimeMs();
         long logOffsetMs = stampedMs - nowMs();
+        if (date.isKnown() && mayHaveBeenSetSince()) {
+            platform.log(
+                    "dropping the date that a member has kept, since it may have been set while that member was away");
+            date.forget();
+        }
         if (!date.isKnown() && !followsSenders) {
             takeClocks(logOffsetMs);
         } else if (date.isKnown() && date.offsetMs() < logOffsetMs - FOLLOWED_MS) {
             date.replace(history.term(), logOffsetMs, Offsets.exactly(logOffsetMs), date.isGuess());
         }
         steer();
+    }
+
+    /**
+     * The only date that is left may be that of a member which has missed {@code set-time}. The clocks then differ from it. Where the log
+     * no longer shows that, a date that is ahead of them goes too, since what it expired or misdated could not be undone.
+     */
+    private boolean mayHaveBeenSetSince() {
+        long aheadMs = clocks.median()
+                .map(median -> median.distanceTo(date.possible()))
+                .orElse(0L);
+        return Math.abs(aheadMs) > FOLLOWED_MS && ((aheadMs > 0 && date.precedesTheLog()) || date.precedes(setsDate));
     }
 
     /** About the date now. */
@@ -238,6 +277,10 @@ public final class GroupClock {
             return;
         }
         if (followsSenders) {
+            if (heardUndated) {
+                heardUndated = false;
+                clocks.median().ifPresent(median -> senders.put("its own clocks", median, 0, nowMs()));
+            }
             followTheSenders();
             heedOwnClocks();
         } else {
@@ -283,17 +326,22 @@ public final class GroupClock {
         }
     }
 
-    /** Of the clocks that could be the median, this takes the earliest that is not behind the log. A later answer may still move it. */
+    /** A later answer may still move it. */
     private void takeClocks(long logOffsetMs) {
         Offsets median = clocks.median().orElse(Offsets.exactly(clocks.ownOffsetMs()));
-        long offsetMs = clocks.sortedOffsetsMs().stream()
+        long offsetMs = earliestClockMs(median, logOffsetMs);
+        long trustedMs = stampedMs == 0 ? Long.MAX_VALUE : logOffsetMs + SHORT_OUTAGE_MS;
+        long mostMs = Math.max(offsetMs, Math.min(median.mostMs(), trustedMs));
+        date.replace(history.term(), offsetMs, new Offsets(offsetMs, mostMs), offsetMs > trustedMs);
+    }
+
+    /** Of the clocks that could be the median, the earliest that is not behind the log. */
+    private long earliestClockMs(Offsets median, long logOffsetMs) {
+        return clocks.sortedOffsetsMs().stream()
                 .map(median::nearestTo)
                 .filter(each -> each >= logOffsetMs - FOLLOWED_MS)
                 .findFirst()
                 .orElse(logOffsetMs);
-        long trustedMs = stampedMs == 0 ? Long.MAX_VALUE : logOffsetMs + SHORT_OUTAGE_MS;
-        long mostMs = Math.max(offsetMs, Math.min(median.mostMs(), trustedMs));
-        date.replace(history.term(), offsetMs, new Offsets(offsetMs, mostMs), offsetMs > trustedMs);
     }
 
     /** This host's clock, unless that differs from the date. A late answer would otherwise be a second vote for it. */

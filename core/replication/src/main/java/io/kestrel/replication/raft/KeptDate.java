@@ -2,6 +2,9 @@ package io.kestrel.replication.raft;
 
 import io.kestrel.platform.Scratchpad;
 import io.kestrel.replication.log.Envelope;
+import io.kestrel.replication.log.Log;
+import io.kestrel.replication.log.LogEntry;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +22,17 @@ final class KeptDate {
     private static final int FIRST_COPY = Scratchpad.CAPACITY - Scratchpad.DATE_BYTES;
 
     private final Scratchpad pad;
+    private final Log log;
     private long term;
     private long serial;
     private long offsetMs;
     private Offsets possible = Offsets.exactly(0);
     private boolean guess;
+    private long logIndex;
 
     /** {@code ownTerm} is the member's. A date from beyond it would outrank the leaders to come. */
-    KeptDate(Scratchpad pad, long ownTerm) {
+    KeptDate(Scratchpad pad, Log log, long ownTerm) {
+        this.log = log;
         this.pad = pad;
         DirectBuffer bytes = new UnsafeBuffer(pad.read());
         PeerMessage.@Nullable Date first = ENVELOPE.open(bytes, FIRST_COPY);
@@ -37,6 +43,7 @@ final class KeptDate {
             offsetMs = kept.timeMs();
             possible = new Offsets(offsetMs - kept.earlierMs(), offsetMs + kept.laterMs());
             guess = kept.guess();
+            logIndex = kept.logIndex();
         }
     }
 
@@ -56,9 +63,39 @@ final class KeptDate {
         return possible;
     }
 
+    /** Whether the log has such a command that the leader whose word this is had not seen. */
+    boolean precedes(Predicate<DirectBuffer> command) {
+        for (long index = log.lastIndex(); logIndex != 0 && index > log.baseIndex(); index--) {
+            LogEntry entry = log.entry(index);
+            if (index <= logIndex && entry.term() <= term) {
+                return false;
+            } else if (entry.type() == LogEntry.COMMAND && command.test(entry.payload())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether entries that came after that word have left the log. */
+    boolean precedesTheLog() {
+        return logIndex != 0 && logIndex < log.baseIndex();
+    }
+
+    void forget() {
+        term = 0;
+        serial = 0;
+        save();
+    }
+
     PeerMessage.Date at(long nowMs) {
         return new PeerMessage.Date(
-                term, serial, nowMs + offsetMs, offsetMs - possible.leastMs(), possible.mostMs() - offsetMs, guess);
+                term,
+                serial,
+                nowMs + offsetMs,
+                offsetMs - possible.leastMs(),
+                possible.mostMs() - offsetMs,
+                guess,
+                logIndex);
     }
 
     /**
@@ -85,6 +122,7 @@ final class KeptDate {
             term = told.term();
             serial = told.serial();
             guess = told.guess();
+            logIndex = told.logIndex();
         }
         save();
     }
@@ -109,6 +147,7 @@ final class KeptDate {
     void renew(long leadersTerm) {
         term = leadersTerm;
         serial++;
+        logIndex = log.lastIndex();
         save();
     }
 

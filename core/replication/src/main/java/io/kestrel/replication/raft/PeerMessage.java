@@ -299,8 +299,16 @@ public sealed interface PeerMessage {
      * @param serial rises with each word of that leader
      * @param earlierMs with {@code laterMs}: how far the date can lie from {@code timeMs}
      * @param guess whether it was taken from the clocks after a long outage, and no operator has confirmed it
+     * @param logIndex where that leader's log ended then, or zero from 0.7.0
      */
-    record Date(long term, long serial, long timeMs, long earlierMs, long laterMs, boolean guess) {}
+    record Date(
+            long term,
+            long serial,
+            long timeMs,
+            long earlierMs,
+            long laterMs,
+            boolean guess,
+            @Since(8) long logIndex) {}
 
     /**
      * A leader's query, for a follower to answer too. See {@link SecondOpinions}.

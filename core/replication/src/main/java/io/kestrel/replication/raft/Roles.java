@@ -145,8 +145,8 @@ final class Roles {
 
     Candidate campaign() {
         campaigns++;
-        Candidate candidate =
-                new Candidate(platform, settings, history, peers, this, candidacy, new Tutor(history, peers, applier));
+        Candidate candidate = new Candidate(
+                platform, settings, history, peers, this, candidacy, new Tutor(history, peers, applier), clock);
         role = candidate;
         return candidate;
     }

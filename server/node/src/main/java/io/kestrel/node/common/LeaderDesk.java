@@ -7,6 +7,7 @@ import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.Platform;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Block;
+import io.kestrel.protocol.Codec;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Lineage;
 import io.kestrel.protocol.NodeMessage;
@@ -39,6 +40,8 @@ public final class LeaderDesk {
     /** Each query travels to the followers, ahead of the log. */
     private static final int MAX_QUERY_BYTES = 4 << 10;
 
+    private static final String SET_TIME = "set the time";
+
     private final Platform platform;
     private final String cluster;
     private final String group;
@@ -68,6 +71,7 @@ public final class LeaderDesk {
         this.confirmations = node.confirmations();
         this.program = program;
         this.nextPressureNs = node.platform().nanoTime();
+        clock.markSettingsBy(LeaderDesk::setsTime);
     }
 
     public void poll(long nowNs) {
@@ -251,9 +255,15 @@ public final class LeaderDesk {
         proposeFor(
                 session,
                 control,
-                new LogCommand.Note(session.link.identity(), "set the time"),
+                new LogCommand.Note(session.link.identity(), SET_TIME),
                 applied -> session.send(
                         new NodeMessage.Reply(control.call(), NodeMessage.SetTime.Done.CODEC.encode(done))));
+    }
+
+    private static boolean setsTime(DirectBuffer command) {
+        return Codec.isOfKind(command, LogCommand.Note.class)
+                && LogCommand.CODEC.decode(command) instanceof LogCommand.Note note
+                && note.action().equals(SET_TIME);
     }
 
     /** A query changes nothing, so whatever goes wrong in one need cost nobody else anything. */

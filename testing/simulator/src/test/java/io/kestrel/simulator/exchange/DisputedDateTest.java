@@ -107,6 +107,27 @@ class DisputedDateTest {
         assertTradesAndClosesAt(byMs);
     }
 
+    @ParameterizedTest
+    @CsvSource({"oms-1, 1", "oms-1, -1", "matching-1, 1", "matching-1, -1"})
+    void aMemberThatMissedTheOperatorsWordDoesNotBringBackTheOldDate(String group, long wrongDays) {
+        jump(ALL, wrongDays * DAY_MS);
+        Stream.of(OMS, MATCHING, "bus-1").forEach(this::setTime);
+        assertTradesAt(wrongDays * DAY_MS);
+        hosts(group).get(2).crash();
+        jump(ALL, -wrongDays * DAY_MS);
+        Stream.of(OMS, MATCHING, "bus-1").forEach(this::setTime);
+        venue.sell(venue.trueMs() + DAY_MS / 2);
+        venue.settle();
+
+        hosts(group).subList(0, 2).forEach(SimHost::cutPower);
+        venue.world.runFor(3 * SECONDS);
+        hosts(group).forEach(SimHost::start);
+        venue.world.runFor(3 * SECONDS);
+
+        assertTradesAndClosesAt(0);
+        assertThat(venue.seller.reports).doesNotContain(Report.Kind.CANCELLED);
+    }
+
     @Test
     void clocksThatDisagreeCannotBeTaken() {
         hosts(OMS).get(0).jumpWallClock(DAY_MS);
