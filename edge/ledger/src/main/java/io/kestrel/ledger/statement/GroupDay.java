@@ -117,7 +117,9 @@ final class GroupDay implements Replay.Visitor {
         if (guessed) {
             return "the date of oms-" + outline.group + " is a guess, until kestrel set-time confirms it";
         }
-        if (!endIsClosed && !reading.endsAtRestore) {
+        // A group that was added after the day needs no closing of its own: it has taken a date that the first group's
+        // follows.
+        if (!endIsClosed && !reading.endsAtRestore && (dated || outline.group == 1)) {
             return "no ledger that could be read has a closing of oms-" + outline.group + " after the day's end";
         }
         for (Replay other : takers) {

@@ -335,6 +335,19 @@ class DailyStatementTest {
     }
 
     @Test
+    void aClosedDayNeedsNoClosingOfAGroupThatWasAddedLater() {
+        oneGroup();
+        nowMs = NOON + DAY_MS;
+        List<String> printed = closedAndRead(MONDAY);
+        groups = 2;
+        keepers.clear();
+        open(2, nowMs, Change.Cause.START, 0);
+        mark(2, nowMs, new Change.MarksBegin());
+
+        assertThat(monday()).isEqualTo(printed);
+    }
+
+    @Test
     void aGroupsFirstEntriesThatWereDatedAheadGoWithTheNext() {
         groups = 1;
         open(1, NOON + DAY_MS, Change.Cause.START, 0);

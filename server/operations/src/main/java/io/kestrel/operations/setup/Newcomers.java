@@ -12,13 +12,16 @@ import io.kestrel.operations.site.StandbyStatus;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.BusCall;
 import io.kestrel.protocol.NodeMessage;
+import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TradingState;
+import io.kestrel.replication.raft.GroupClock;
 import io.kestrel.stream.apply.MachineAdapter;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +62,32 @@ final class Newcomers {
                         consumer.consumer(),
                         leader -> leader.control(
                                 call -> new NodeMessage.StartReading(call, consumer.stream(), stream.tail()), TIMEOUT));
+            }
+        }
+    }
+
+    void requireSameDates() {
+        requireSameDates(venue.groups());
+    }
+
+    /**
+     * A group that has yet to get its share of the supply has taken its date from its own hosts. If that were behind, it would book entries
+     * on days that are closed. It has the first group's rules by now.
+     */
+    static void requireSameDates(List<OmsClient> groups) {
+        OmsClient first = groups.get(0);
+        for (OmsClient group : groups.subList(1, groups.size())) {
+            OmsReply.Venue own = group.venue();
+            if (own.supplyCap() == 0
+                    && Math.min(own.rulesVersion(), first.venue().rulesVersion()) >= OmsCall.GetDate.RULES) {
+                long beforeMs = first.date().timeMs();
+                long ownMs = group.date().timeMs();
+                long afterMs = first.date().timeMs();
+                if (ownMs < beforeMs - GroupClock.FOLLOWED_MS || ownMs > afterMs + GroupClock.FOLLOWED_MS) {
+                    throw new KestrelException("the date of oms-" + own.group() + " is " + Instant.ofEpochMilli(ownMs)
+                            + ", but that of oms-1 is " + Instant.ofEpochMilli(afterMs)
+                            + "; correct the clocks that are wrong, and run kestrel set-time and kestrel setup");
+                }
             }
         }
     }

@@ -36,6 +36,7 @@ public final class Setup {
         GroupClaims.spread(venue.groups());
         venue.listNumberedInstruments(cluster.config().instruments());
         newcomers.copySettings();
+        newcomers.requireSameDates();
         buses.finishSetup();
         new LastPrices(cluster).seedAfterStart();
         new SmallerShares(cluster).requireNewSharesFree();

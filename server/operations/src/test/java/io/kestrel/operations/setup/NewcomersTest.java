@@ -4,6 +4,7 @@ import static io.kestrel.protocol.TradingState.CANCEL_ONLY;
 import static io.kestrel.protocol.TradingState.HALTED;
 import static io.kestrel.protocol.TradingState.OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Connections;
 import io.kestrel.client.KestrelException;
@@ -97,6 +98,23 @@ class NewcomersTest {
     }
 
     @Test
+    void aNewGroupWhoseDateDiffersIsNotSetUp() {
+        List<OmsClient> groups = List.of(first.client, added.client);
+        for (long errorMs : new long[] {-300_000, 300_000}) {
+            added.dateMs = first.dateMs + errorMs;
+            assertThatThrownBy(() -> Newcomers.requireSameDates(groups))
+                    .hasMessageContainingAll("the date of oms-2", "kestrel set-time");
+        }
+        added.dateMs = first.dateMs - 500;
+        Newcomers.requireSameDates(groups);
+
+        // A group that has accounts must not keep the venue from starting.
+        added.apply(new OmsChange.SetSupplyCap(1_000));
+        added.dateMs = first.dateMs - 300_000;
+        Newcomers.requireSameDates(groups);
+    }
+
+    @Test
     void aResumeOrALimitStandsWheneverTheCopyRunsBesideIt() {
         for (int at = 0; at < 2 * MOST_CALLS; at++) {
             for (boolean copyInside : List.of(true, false)) {
@@ -181,6 +199,8 @@ class NewcomersTest {
         /** Is served while a call of the other client is held up. */
         final OmsClient rival;
 
+        volatile long dateMs = 1_800_000_000_000L;
+
         private final int number;
         private final OmsMachine machine;
 
@@ -213,6 +233,9 @@ class NewcomersTest {
         }
 
         private synchronized DirectBuffer answer(boolean query, DirectBuffer body) {
+            if (OmsCall.CODEC.decode(body) instanceof OmsCall.GetDate) {
+                return OmsReply.CODEC.encode(new OmsReply.Date(dateMs, ""));
+            }
             Writer receipts = new Writer();
             Receipt.CODEC
                     .write(new Receipt(number, 1, (int) machine.awaitingReceipt(1)), receipts.beginMessage())
