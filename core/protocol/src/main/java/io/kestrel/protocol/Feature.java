@@ -34,6 +34,8 @@ public enum Feature {
     JUDGING_KEYS_OF_QUERIES(8, "judging a trader's key with each query"),
     RETURNING_PAST_BATCHES(8, "taking the login of a protected account ahead of the batches"),
     DISCOUNTING_CLOSED_IDS(8, "leaving the IDs of closed orders out of the room for recent ones"),
+    KEEPING_FUTURE_IDS(8, "remembering an ID until its date has come"),
+    RECORDING_SET_DATES(8, "recording where the date was set"),
     ;
 
     private final int since;

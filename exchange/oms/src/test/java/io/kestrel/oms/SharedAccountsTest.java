@@ -170,6 +170,26 @@ class SharedAccountsTest {
     }
 
     @Test
+    void anOrderFromAWrongDateThatClosesLaterDoesNotRaiseTheFloorAgain() {
+        pass(3_600_000);
+        SharedRequest order = phone.buy(10, 1);
+        phone.send(order);
+        phone.send(phone.cancel(phone.buy(10, 1).id()));
+        exchange.drain();
+        pass(200_000);
+        oms.timeMs -= 3_700_000;
+        oms.apply(new OmsChange.SetShared(1, true, true));
+        pass(1);
+        phone.send(phone.cancel(order.id()));
+        exchange.drain();
+        assertThat(phone.lookUp(order.id()).closed()).hasSize(1);
+
+        pass(200_000);
+
+        assertThat(phone.send(phone.buy(10, 1)).code()).isEqualTo("pending");
+    }
+
+    @Test
     void aRevocationTellsTheAccountsConnectionsToAskAgain() {
         oms.reports();
         oms.apply(new OmsChange.Revoke(new Identity(Scope.TRADE, "1", 1)));

@@ -2,6 +2,7 @@ package io.kestrel.oms.tables;
 
 import io.kestrel.oms.memory.Fingerprint;
 import io.kestrel.protocol.Capacity;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.shared.RequestId;
@@ -61,6 +62,7 @@ public final class RequestIds {
     private final SharedAccounts accounts;
     private final SentRequests sent;
     private final Capacities capacities;
+    private final VenueTable venue;
 
     /** By a fingerprint of slot and ID, so that no trader can choose IDs that pile up in the index. */
     private final Table rows;
@@ -77,6 +79,7 @@ public final class RequestIds {
         this.accounts = accounts;
         this.sent = sent;
         this.capacities = capacities;
+        this.venue = venue;
         rows = new Table(sinceRules7, FIELDS);
         queue = sinceRules7.array(3);
         orders = new SharedOrders(sinceRules7, sinceRules8, venue, this);
@@ -168,10 +171,11 @@ public final class RequestIds {
             int row = (int) queue.get(OLDEST);
             long sinceMs = rows.get(row, RECENT_MS);
             long keptMs = queue.get(LENGTH) > mostRecent() / 2 ? LEAST_KEPT_MS : RequestId.MOST_AGE_MS;
-            if (sinceMs > timeMs + RequestId.MOST_AHEAD_MS) {
+            long latestMs = venue.has(Feature.KEEPING_FUTURE_IDS) ? Math.max(sinceMs, dateOf(row)) : sinceMs;
+            if (latestMs > timeMs + RequestId.MOST_AHEAD_MS) {
                 // The date has been set back. Forgetting it would raise the floor into the future.
                 takeOldest();
-                makeRecent(row, sinceMs);
+                makeRecent(row, latestMs);
             } else if (timeMs - sinceMs <= keptMs) {
                 return;
             } else {
@@ -230,7 +234,7 @@ public final class RequestIds {
 
     private void forgetUnlessOpen(int row) {
         if (!orders.isOpen(order(row))) {
-            accounts.raiseFloor(slot(row), new RequestId(high(row), 0).timeMs());
+            accounts.raiseFloor(slot(row), dateOf(row));
             accounts.countBytes(slot(row), -BYTES_EACH - (order(row) == Pool.NONE ? 0 : SharedOrders.BYTES_EACH));
             orders.forget(order(row));
             rows.remove(row);
@@ -240,6 +244,10 @@ public final class RequestIds {
     /** They leave half of the notes' room to FIX sessions and open orders. */
     private long mostRecent() {
         return capacities.of(Capacity.NOTE_BYTES) / 2 / (BYTES_EACH + SharedOrders.BYTES_EACH);
+    }
+
+    private long dateOf(int row) {
+        return new RequestId(high(row), 0).timeMs();
     }
 
     private int slot(int row) {
