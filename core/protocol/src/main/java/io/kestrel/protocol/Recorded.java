@@ -43,6 +43,7 @@ public sealed interface Recorded {
      * @param founding the group has had no request before
      * @param ledMs the time of the last {@link Led} before it
      * @param matchedMs the latest of the matching groups' times, by the last receipt or result of each. It is zero if that is unknown
+     * @param dateSet whether an operator has just set the date, so that all earlier rows came before this time, whatever their own
      */
     @Tag(CUT)
     record Cut(
@@ -51,7 +52,9 @@ public sealed interface Recorded {
             Point before,
             boolean founding,
             long ledMs,
-            @Since(6) long matchedMs) implements Recorded {}
+            @Since(6) long matchedMs,
+            @Since(8) boolean dateSet)
+            implements Recorded {}
 
     /** A leader's first entry. Two logs that have reached the same ID since the same one of these have the same messages. */
     @Tag(133)

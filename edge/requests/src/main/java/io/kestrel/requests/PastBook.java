@@ -41,6 +41,9 @@ public final class PastBook {
     private final long timeMs;
     private final Map<Name, Order> orders = new HashMap<>();
 
+    /** Rows through this time count, in the stretch that is being read. Before the date was last set, all do. */
+    private long countedMs;
+
     public PastBook(Instrument instrument, long timeMs) {
         this.instrument = instrument;
         this.timeMs = timeMs;
@@ -63,17 +66,20 @@ public final class PastBook {
     /** {@code keptResults} says whether that restore is proved to go on from a state that had every result through the time. */
     public void add(RequestRecord record, Runnable drain, IntPredicate lostNothing, IntPredicate keptResults) {
         Chain chain = record.chain(Point.START, 0);
-        Optional<Point> census = censusIn(record, chain);
+        Optional<Point> dated = censusIn(record, chain);
+        Point set = DateSettings.lastBy(timeMs, chain, placeOf(dated.orElse(Point.START), chain));
+        Optional<Point> census = censusBefore(set, chain).or(() -> dated);
         Point start = census.isPresent() ? census.get() : laterFounding(chain);
         if (census.isEmpty() && !hasEarlierRowFrom(record, chain, 0)) {
             requireNoEarlierRowLost(chain);
             return;
         }
-        int end = endOfNeeded(chain, start);
+        Point judgedFrom = start.isBefore(set) ? set : start;
+        int end = endOfNeeded(chain, judgedFrom);
         if (end < 0) {
             drain.run();
             chain = record.chain(Point.START, 0);
-            end = endOfNeeded(chain, start);
+            end = endOfNeeded(chain, judgedFrom);
         }
         List<Stretch> all = chain.stretches;
         int first = placeOf(start, chain);
@@ -92,16 +98,25 @@ public final class PastBook {
         }
         long dueBefore = receiptsDue();
         var filter = new Question.Filter(0, instrument.id());
+        var counted = new CountedRows();
         for (int at = first; at < all.size() && at <= last && !isRestoredSince(start, all.get(at)); at++) {
             Stretch stretch = all.get(at);
+            countedMs = stretch.start().isBefore(set) ? Long.MAX_VALUE : timeMs;
             if (at > first && chain.summary(stretch.first()).cut().isEmpty()) {
                 doubtPending();
             }
-            record.scan(stretch, PartTable.REQUESTS, filter, this::onRequest);
+            if (at > first && stretch.life() != all.get(at - 1).life()) {
+                counted.clear();
+            }
+            record.scan(stretch, PartTable.REQUESTS, filter, row -> onRequest(row, counted));
             if (stretch.overlaps()) {
                 doubtPending();
             }
-            record.scan(stretch, PartTable.RESULTS, filter, this::onEvent);
+            record.scan(stretch, PartTable.RESULTS, filter, row -> onEvent(row, counted));
+            if (!counted.comeFirst()) {
+                throw new NotRecordedException("matching's date has gone back across " + Instant.ofEpochMilli(timeMs)
+                        + ", and the record of requests does not say when; ask for a later time");
+            }
         }
         if (ifAReceiptIsDue.isPresent() && receiptsDue() > dueBefore) {
             throw ifAReceiptIsDue.get();
@@ -286,6 +301,21 @@ public final class PastBook {
         return Optional.empty();
     }
 
+    /** The last that has ended before a point in its life, whatever its time. */
+    private Optional<Point> censusBefore(Point set, Chain chain) {
+        for (int at = placeOf(set, chain) - 1;
+                at >= 0 && chain.stretches.get(at).life() == set.life();
+                at--) {
+            for (Recorded.Counted census :
+                    chain.summary(chain.stretches.get(at).last()).censuses()) {
+                if (census.matchingGroup() == instrument.matchingGroup()) {
+                    return Optional.of(new Point(set.life(), census.afterId()));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
     /** If matching's clock is ahead, a census has the effects of rows that are dated after it. */
     private boolean followsLaterRows(RequestRecord record, Chain chain, Point census, long matchedMs) {
         int first = placeOf(census, chain);
@@ -368,8 +398,11 @@ public final class PastBook {
         return -1;
     }
 
-    private void onRequest(long[] row) {
-        boolean arrived = RequestTable.SEQUENCE.isIn(row) && matchedMs(row) <= timeMs;
+    private void onRequest(long[] row, CountedRows counted) {
+        boolean arrived = RequestTable.SEQUENCE.isIn(row) && matchedMs(row) <= countedMs;
+        if (RequestTable.SEQUENCE.isIn(row) && RequestTable.INSTRUMENT.of(row) == instrument.id()) {
+            counted.onReceipt(RequestTable.SEQUENCE.of(row), arrived);
+        }
         if (RequestTable.SIDE.isIn(row) && (arrived || RequestTable.OUTCOME.of(row) == RequestTable.PENDING)) {
             Order order = new Order();
             order.buy = RequestTable.SIDE.of(row) == RequestTable.BUY;
@@ -377,7 +410,7 @@ public final class PastBook {
             order.open = RequestTable.QUANTITY.of(row);
             order.waits = RequestTable.STOP_PRICE.isIn(row);
             order.arrived = arrived;
-            order.isPending = !arrived && RequestTable.TIME.of(row) <= timeMs;
+            order.isPending = !arrived && RequestTable.TIME.of(row) <= countedMs;
             orders.put(new Name(RequestTable.ACCOUNT.of(row), RequestTable.REQUEST.of(row)), order);
         } else if (RequestTable.SIDE.isIn(row) && RequestTable.SEQUENCE.isIn(row)) {
             // A census may find it on its way.
@@ -387,12 +420,16 @@ public final class PastBook {
         }
     }
 
-    private void onEvent(long[] row) {
+    private void onEvent(long[] row, CountedRows counted) {
         var name = new Name(Results.ACCOUNT.of(row), Results.REQUEST.of(row));
         Order order = orders.computeIfAbsent(name, unseen -> new Order());
         OrderEvent.Kind kind = Results.kindOf(row);
         order.isPending &= kind != OrderEvent.Kind.ACCEPTED;
-        if (Results.TIME.of(row) > timeMs) {
+        boolean counts = Results.TIME.of(row) <= countedMs;
+        if (Results.RESULT_ID.isIn(row) && Results.INSTRUMENT.of(row) == instrument.id()) {
+            counted.onResult(Results.RESULT_ID.of(row), counts);
+        }
+        if (!counts) {
             order.isFinal |= Results.RESULT_ID.isIn(row);
         } else if (kind == OrderEvent.Kind.TRIGGERED) {
             order.waits = false;

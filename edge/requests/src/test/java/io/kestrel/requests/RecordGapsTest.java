@@ -318,6 +318,53 @@ final class RecordGapsTest {
         assertThat(bids(copy("a").catchUp(), quietMs, false)).isEqualTo(Map.of(50L, BigInteger.TWO));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {120_000, DAY_MS})
+    void rowsThatWereDatedAheadCountOnceTheDateHasBeenSet(long aheadMs) {
+        venue = new TestVenue(1, 8);
+        rest(1);
+        seal();
+        long beforeMs = ++venue.timeMs;
+        venue.timeMs += aheadMs;
+        rest(2);
+        seal();
+        venue.timeMs -= aheadMs;
+        venue.command(1, new OmsCall.MarkDate(false));
+        long quietMs = ++venue.timeMs;
+        assertThat(bids(copy("quiet").catchUp(), quietMs, false)).isEqualTo(Map.of(50L, BigInteger.valueOf(3)));
+
+        venue.timeMs++;
+        rest(1);
+        TestCopy copy = copy("a").catchUp();
+        assertThat(bids(copy, beforeMs, false)).isEqualTo(Map.of(50L, BigInteger.ONE));
+        assertThat(bids(copy, quietMs, false)).isEqualTo(Map.of(50L, BigInteger.valueOf(3)));
+        assertThat(bids(copy, venue.timeMs, false)).isEqualTo(Map.of(50L, BigInteger.valueOf(4)));
+    }
+
+    @Test
+    void underEarlierRulesAnEarlierHourShowsThatTheDateWasSet() {
+        venue = new TestVenue(1, 7);
+        venue.timeMs += DAY_MS;
+        rest(2);
+        venue.timeMs -= DAY_MS;
+        venue.command(1, new OmsCall.MarkDate(false));
+
+        assertThat(bids(copy("a").catchUp(), ++venue.timeMs, false)).isEqualTo(Map.of(50L, BigInteger.TWO));
+    }
+
+    @Test
+    void whereNothingShowsThatNoBookHasARowWithoutAnEarlierOne() {
+        venue = new TestVenue(1, 7);
+        venue.timeMs += 120_000;
+        rest(2);
+        venue.timeMs -= 120_000;
+        rest(1);
+
+        assertThatThrownBy(() -> bids(copy("a").catchUp(), venue.timeMs, false))
+                .isInstanceOf(NotRecordedException.class)
+                .hasMessageContaining("has gone back across");
+    }
+
     @Test
     void theRecordMustReachWhatWasAwaitedWhicheverCopyAnswersThen() {
         venue.refuse(false, 5);

@@ -77,6 +77,17 @@ class SetTimeTest {
         }
     }
 
+    @Test
+    void aReadersFastClockGetsNoAnswerForATimeToCome() throws IOException {
+        try (var local = new TestCluster(dir).up("--replicas 1")) {
+            long nowMs = System.currentTimeMillis();
+            for (String question : List.of("book I1 --at ", "requests --account 1 --results --to ")) {
+                local.runUnderClock("+2d", question + (nowMs + 86_400_000)).failedWith(2, "is not yet past");
+                local.runUnderClock("+2d", question + nowMs).lines();
+            }
+        }
+    }
+
     /** What is left knows of the closing: the ledgers and the bus, or order management alone. With two groups, no row after the backup counts. */
     @ParameterizedTest
     @CsvSource({"oms-1-a oms-2-a, ''", "bus-1-a ledger-1, --bus-lost"})

@@ -10,6 +10,7 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
+import io.kestrel.replication.raft.GroupClock;
 import io.kestrel.requests.IdleShelf;
 import io.kestrel.requests.PastBook;
 import io.kestrel.requests.RequestRecord;
@@ -19,6 +20,7 @@ import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -100,6 +102,16 @@ public record RecordedRequests(Cluster cluster, int omsGroup) {
     public void cut(Duration timeout) {
         var members = cluster.config().members("oms-" + omsGroup);
         cluster.connections().group(members).call(false, OmsCall.CODEC.encode(new OmsCall.SealRequests()), timeout);
+    }
+
+    /** Returns once the group's date is past a time. It waits only for as long as a right clock can be ahead of that date. */
+    public void awaitDate(long timeMs, Duration timeout) throws IOException {
+        OmsClient group = cluster.venue().groups().get(omsGroup - 1).within(timeout);
+        if (!Await.until(
+                Duration.ofMillis(GroupClock.FOLLOWED_MS), () -> group.date().timeMs() > timeMs)) {
+            throw new IllegalArgumentException(Instant.ofEpochMilli(timeMs) + " is not yet past: the date of oms-"
+                    + omsGroup + " is " + Instant.ofEpochMilli(group.date().timeMs()));
+        }
     }
 
     /** Where the group's stream ends now. */

@@ -4,6 +4,7 @@ import io.kestrel.oms.tables.OmsState;
 import io.kestrel.oms.tables.OrderCursor;
 import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.Epoch;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
@@ -182,6 +183,13 @@ public final class RecordParts {
         }
     }
 
+    /** Times alone do not show which rows came before the date was set. */
+    public void onDateSet(long timeMs) {
+        if (words.get(LIFE) != 0 && state.venue.has(Feature.RECORDING_SET_DATES)) {
+            cut(new Recorded.Point(words.get(LIFE), outbox.lastId()), timeMs, true);
+        }
+    }
+
     /** The retention can delete only what lies before a census, so there is one each day, and in each part while that is cheap. */
     private long censusSpacing(boolean newDay) {
         long orders = state.orders.limit();
@@ -231,11 +239,15 @@ public final class RecordParts {
     }
 
     private void cut(Recorded.Point before, long timeMs) {
+        cut(before, timeMs, false);
+    }
+
+    private void cut(Recorded.Point before, long timeMs, boolean dateSet) {
         words.set(CUT_AFTER_ID, outbox.lastId());
         words.set(CUT_MS, timeMs);
         noteSent(sentBeforeCut);
         boolean founding = before.life() == 0 && state.accounts.lastSlot() == 0;
-        write(new Recorded.Cut(words.get(LIFE), timeMs, before, founding, words.get(LED_MS), matchedMs()));
+        write(new Recorded.Cut(words.get(LIFE), timeMs, before, founding, words.get(LED_MS), matchedMs(), dateSet));
     }
 
     private long matchedMs() {

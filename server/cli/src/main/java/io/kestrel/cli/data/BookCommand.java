@@ -179,7 +179,7 @@ public final class BookCommand extends ClusterCommand {
             var record = new RequestRecord(recorded.copies());
             book.add(
                     record,
-                    () -> RequestCommands.awaitResults(recorded, record),
+                    () -> RequestCommands.awaitResults(recorded, record, timeMs),
                     recorded::lostNothingAt,
                     generation -> recorded.keptResultsOf(book, generation));
         }

@@ -39,10 +39,11 @@ public final class RequestCommands {
 
     private RequestCommands() {}
 
-    /** Waits until the record has all that matching has done with the requests so far. */
-    static void awaitResults(RecordedRequests recorded, RequestRecord record) {
-        var drain = new Drain(recorded.cluster(), PATIENCE).withReceipts();
+    /** Waits until the record has all that matching does through a time. This host's clock does not say whether that has come. */
+    static void awaitResults(RecordedRequests recorded, RequestRecord record, long timeMs) {
         try {
+            recorded.awaitDate(timeMs, PATIENCE);
+            var drain = new Drain(recorded.cluster(), PATIENCE).withReceipts();
             if (!Await.until(PATIENCE, drain::poll)) {
                 throw new KestrelException(
                         "the record may not yet have all up to that time: waiting for " + drain.waitingFor());
@@ -168,7 +169,7 @@ public final class RequestCommands {
                 if (results
                         && toMs <= System.currentTimeMillis()
                         && !record.hasResultsThrough(toMs - 1, cluster.config().groups("matching"))) {
-                    awaitResults(recorded, record);
+                    awaitResults(recorded, record, toMs - 1);
                 }
                 sources.add(new Source(record, Long.MAX_VALUE));
             }
