@@ -13,6 +13,7 @@ import io.kestrel.protocol.TraderMessage;
 record Arrival(
         int account,
         int keySerial,
+        long keySecret,
         int generation,
         Restores restores,
         boolean resets,

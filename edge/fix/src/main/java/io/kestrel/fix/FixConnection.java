@@ -195,6 +195,7 @@ final class FixConnection extends TextConnection<String> implements SessionNotes
         return new Arrival(
                 session().account(),
                 session().keySerial(),
+                session().keySecret(),
                 generation,
                 restores,
                 logon().resets(),

@@ -349,7 +349,11 @@ final class FixSession extends ApplicationAdapter {
             memos.forgetThrough(appliedRequest);
             store.lastRequest = entry.lastRequest();
             store.handover = new Handover(
-                    arrival.keySerial(), !arrival.cancelsOnDisconnect(), stranded.first(), tickets.remembersAll());
+                    arrival.keySerial(),
+                    !arrival.cancelsOnDisconnect(),
+                    stranded.first(),
+                    tickets.remembersAll(),
+                    arrival.keySecret());
             store.save(onSaved);
         }
     }

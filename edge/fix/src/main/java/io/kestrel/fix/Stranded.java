@@ -79,6 +79,6 @@ final class Stranded {
         if (!left.entersLater() || left.firstStranded() != 0) {
             return "its connection ended first";
         }
-        return left.keySerial() != arrival.keySerial() ? "it was sent with another key" : "";
+        return left.hasKeyOf(arrival) ? "" : "it was sent with another key";
     }
 }

@@ -34,6 +34,7 @@ final class Firm implements AutoCloseable {
     final FakeKeeper keeper = new FakeKeeper();
 
     int keySerial = 1;
+    long keySecret = 1;
     int nextSequence = 1;
     long lastRequest;
     long othersRequests;
@@ -65,6 +66,7 @@ final class Firm implements AutoCloseable {
                 new Arrival(
                         1,
                         keySerial,
+                        keySecret,
                         Generations.of(lastReport),
                         restores,
                         resets,

@@ -319,7 +319,7 @@ class FixSessionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"reset", "key", "cancel-on-disconnect", "restore", "client"})
+    @ValueSource(strings = {"reset", "key", "secret", "cancel-on-disconnect", "restore", "client"})
     void anyOtherLogonRejectsItForGood(String between) throws Exception {
         firm.logOn(between.equals("cancel-on-disconnect") ? "8013=Y" : "");
         firm.buy("11=a")
@@ -327,6 +327,7 @@ class FixSessionTest {
                 .send("q", "11=c 530=7")
                 .read("");
         firm.keySerial += between.equals("key") ? 1 : 0;
+        firm.keySecret += between.equals("secret") ? 1 : 0;
         firm.lastReport = between.equals("restore") ? Generations.start(2) : 0;
         firm.othersRequests = between.equals("client") ? 1 : 0;
 

@@ -11,6 +11,7 @@ import io.kestrel.client.OmsClient;
 import io.kestrel.ledger.statement.AccountHistory;
 import io.kestrel.ledger.statement.AccountHistory.Cursor;
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
 import io.kestrel.platform.Scope;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.Generations;
@@ -65,8 +66,7 @@ final class AccountCalls {
         return ApiRoute.get(
                         path,
                         ACCOUNT,
-                        (caller, given) ->
-                                call.apply(admit(requireNonNull(caller).identity(), given), given),
+                        (caller, given) -> call.apply(admit(requireNonNull(caller), given), given),
                         Stream.concat(Stream.of("account"), Stream.of(fields)).toArray(String[]::new))
                 .in((caller, given) -> laneOf(requireNonNull(caller).identity(), given));
     }
@@ -85,10 +85,11 @@ final class AccountCalls {
         return route.in((caller, given) -> route.lane().of(caller, given) + " and " + awaited);
     }
 
-    private Account admit(Identity caller, CallFields fields) {
+    private Account admit(Key key, CallFields fields) {
+        Identity caller = key.identity();
         Backend now = backend.get();
         if (!caller.scope().isOfAccount()) {
-            now.requireUnrevoked(caller, now.venue.groups().get(0));
+            now.requireUnrevoked(key, now.venue.groups().get(0));
             int number = (int) fields.number("account", 1, Integer.MAX_VALUE);
             return new Account(now, number, now.holderOf(number));
         }
@@ -97,7 +98,7 @@ final class AccountCalls {
         }
         int number = Integer.parseInt(caller.subject());
         OmsClient holder = now.holderOf(number);
-        now.requireUnrevoked(caller, holder);
+        now.requireUnrevoked(key, holder);
         if (caller.scope() == Scope.TRADE
                 && holder.query(new OmsCall.GetWatch(number, 1), OmsReply.Watch.class)
                         .heldByBroker()) {

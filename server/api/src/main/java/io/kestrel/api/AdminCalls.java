@@ -77,8 +77,7 @@ final class AdminCalls {
 
     private Cluster admit(@Nullable Key caller) throws IOException {
         Backend now = backend.get();
-        now.requireUnrevoked(
-                requireNonNull(caller).identity(), now.venue.groups().get(0));
+        now.requireUnrevoked(requireNonNull(caller), now.venue.groups().get(0));
         return now.cluster.actingWith(caller);
     }
 

@@ -16,6 +16,7 @@ import io.kestrel.operations.RecordedRequests;
 import io.kestrel.operations.Venue;
 import io.kestrel.operations.venue.DayCloser;
 import io.kestrel.platform.Identity;
+import io.kestrel.platform.Key;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Instrument;
@@ -134,14 +135,19 @@ final class Backend {
 
     /** Every revocation goes to every group, and only the first has all the older ones of keys that are no account's. */
     boolean isRevoked(Identity key, OmsClient holder) {
-        OmsClient group = key.scope().isOfAccount() ? holder : venue.groups().get(0);
-        return requireNonNull(revocations.get(group)).contain(key);
+        return revocationsOf(key, holder).containAny(List.of(key));
     }
 
-    void requireUnrevoked(Identity key, OmsClient holder) {
-        if (isRevoked(key, holder)) {
+    /** Its secret may have been retired since the key was found genuine. */
+    void requireUnrevoked(Key key, OmsClient holder) {
+        if (revocationsOf(key.identity(), holder).containAny(List.of(key.identity(), key.origin()))) {
             throw new Refusal(401, "the key is revoked");
         }
+    }
+
+    private RevocationCheck revocationsOf(Identity key, OmsClient holder) {
+        return requireNonNull(revocations.get(
+                key.scope().isOfAccount() ? holder : venue.groups().get(0)));
     }
 
     /** Zero unless an earlier {@link #holderOf} has shown it. It never waits. */

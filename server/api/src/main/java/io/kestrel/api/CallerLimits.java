@@ -1,5 +1,6 @@
 package io.kestrel.api;
 
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -15,12 +16,24 @@ final class CallerLimits {
     private final long gapNs;
     private final Map<Object, Share> shares = new LinkedHashMap<>(16, 0.75f, true);
 
+    /** Each has its own calls at once, so that those which wait for a lost group keep out no order, and orders no cancel. */
+    enum Kind {
+        CANCEL,
+        ORDER,
+        OTHER
+    }
+
+    /** The calls of one kind that a caller has open. */
+    static final class Open {
+        private int count;
+    }
+
     /** One caller's. */
-    static final class Share {
+    private static final class Share {
         /** When its calls so far would have been spread out at the rate. */
         private long paidUpNs;
 
-        private int open;
+        private final Map<Kind, Open> open = new EnumMap<>(Kind.class);
     }
 
     CallerLimits(int callsASecond) {
@@ -28,7 +41,7 @@ final class CallerLimits {
     }
 
     /** Counts a call of a key's identity or of an address, or refuses it. */
-    synchronized Share admit(Object caller, long nowNs) {
+    synchronized Open admit(Object caller, Kind kind, long nowNs) {
         Share share = shares.get(caller);
         if (share == null) {
             share = new Share();
@@ -42,15 +55,16 @@ final class CallerLimits {
         if (aheadNs > BURST_NS) {
             throw new Refusal(429, "a caller may make " + 1_000_000_000L / gapNs + " calls a second");
         }
-        if (share.open == CALLS_AT_ONCE) {
+        Open open = share.open.computeIfAbsent(kind, first -> new Open());
+        if (open.count == CALLS_AT_ONCE) {
             throw new Refusal(429, "a caller may have " + CALLS_AT_ONCE + " calls at once");
         }
         share.paidUpNs = nowNs + aheadNs;
-        share.open++;
-        return share;
+        open.count++;
+        return open;
     }
 
-    synchronized void onDone(Share share) {
-        share.open--;
+    synchronized void onDone(Open open) {
+        open.count--;
     }
 }

@@ -136,14 +136,14 @@ final class Desk implements AutoCloseable {
             objection = new Refusal(KeyCheck.isTemporary(e) ? 503 : 401, String.valueOf(e.getMessage()));
         }
         Identity caller = key == null ? null : key.identity();
-        CallerLimits.Share share = null;
+        CallerLimits.Open share = null;
         try {
-            share = limits.admit(key == null ? call.address : payerOf(key, call), System.nanoTime());
+            share = limits.admit(key == null ? call.address : payerOf(key, call), kindOf(call), System.nanoTime());
             ApiRoute route = call.route.orElseThrow(() -> call.there.isEmpty()
                     ? new Refusal(404, "no such path; see /v1/openapi.json")
                     : new Refusal(405, "this path takes " + methodsOf(call.there)));
             requireScope(route.access(), caller, objection);
-            CallerLimits.Share taken = share;
+            CallerLimits.Open taken = share;
             var unused = start(route, key, call)
                     .whenCompleteAsync(
                             (response, never) -> {
@@ -162,6 +162,14 @@ final class Desk implements AutoCloseable {
             }
             call.done.send(failure(e));
         }
+    }
+
+    private static CallerLimits.Kind kindOf(Call call) {
+        return call.route
+                .filter(route -> route.access() == ApiRoute.Access.TRADE)
+                .map(route ->
+                        route.path().startsWith("/v1/cancel") ? CallerLimits.Kind.CANCEL : CallerLimits.Kind.ORDER)
+                .orElse(CallerLimits.Kind.OTHER);
     }
 
     /** A consumer waits on all its streams at once, so it has a share for each. */

@@ -24,7 +24,7 @@ final class RevocationCheck {
         this.group = group;
     }
 
-    boolean contain(Identity key) {
+    boolean containAny(List<Identity> keys) {
         long calledNs = System.nanoTime();
         synchronized (this) {
             if (askedNs - calledNs <= 0) {
@@ -32,7 +32,7 @@ final class RevocationCheck {
                 catchUp();
                 askedNs = nowNs;
             }
-            return revoked.contains(key);
+            return keys.stream().anyMatch(revoked::contains);
         }
     }
 

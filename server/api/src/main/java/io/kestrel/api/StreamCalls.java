@@ -212,7 +212,7 @@ final class StreamCalls {
         }
 
         private void requireUnrevoked() {
-            backend.requireUnrevoked(key.identity(), backend.venue.groups().get(0));
+            backend.requireUnrevoked(key, backend.venue.groups().get(0));
         }
     }
 }

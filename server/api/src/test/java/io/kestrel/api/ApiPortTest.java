@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,13 @@ class ApiPortTest {
                     ApiRoute.get("/away", ApiRoute.Access.ACCOUNT, (caller, fields) -> {
                         throw new KestrelException("oms-1-a at 10.0.0.1 is away");
                     }),
+                    ApiRoute.trade("/v1/orders", (caller, body, threads) -> {
+                        entered.release();
+                        return new CompletableFuture<>();
+                    }),
+                    ApiRoute.trade(
+                            "/v1/cancel",
+                            (caller, body, threads) -> CompletableFuture.completedFuture(new TextNode("done"))),
                     ApiRoute.get("/slow", ApiRoute.Access.ANYONE, (caller, fields) -> {
                         entered.release();
                         release.acquireUninterruptibly();
@@ -228,6 +236,23 @@ class ApiPortTest {
     }
 
     @Test
+    void callsThatHangKeepOutNoOrderAndOrdersNoCancel() throws Exception {
+        String key = Keys.format(keys.issue(new Identity(Scope.TRADE, "7", 1)));
+        for (String call : List.of("GET /slow", "POST /v1/orders")) {
+            for (int i = 0; i < CallerLimits.CALLS_AT_ONCE; i++) {
+                try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port.number())) {
+                    socket.getOutputStream()
+                            .write(request(call, key, "", "close").getBytes(US_ASCII));
+                    entered.acquire();
+                }
+            }
+            assertThat(exchange(request(call, key, "", "close"))).startsWith("HTTP/1.1 429");
+        }
+
+        assertThat(exchange(request("POST /v1/cancel", key, "", "close"))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
     void aConsumerThatLeavesItsPagesUnreadGetsNoMoreOfThatStream() throws Exception {
         String key = Keys.format(keys.issue(new Identity(Scope.READ, "risk", 1)));
         List<Socket> unread = new ArrayList<>();
@@ -260,13 +285,15 @@ class ApiPortTest {
     void aCallerGetsTwoSecondsCallsAtOnceAndThenItsRate() {
         var limits = new CallerLimits(10);
         for (int i = 0; i < 20; i++) {
-            limits.onDone(limits.admit("a", 0));
+            limits.onDone(limits.admit("a", CallerLimits.Kind.OTHER, 0));
         }
 
-        assertThatThrownBy(() -> limits.admit("a", 99_000_000)).hasMessageContaining("10 calls a second");
-        limits.onDone(limits.admit("b", 99_000_000));
-        limits.onDone(limits.admit("a", 100_000_000));
-        assertThatThrownBy(() -> limits.admit("a", 100_000_000)).hasMessageContaining("10 calls a second");
+        assertThatThrownBy(() -> limits.admit("a", CallerLimits.Kind.OTHER, 99_000_000))
+                .hasMessageContaining("10 calls a second");
+        limits.onDone(limits.admit("b", CallerLimits.Kind.OTHER, 99_000_000));
+        limits.onDone(limits.admit("a", CallerLimits.Kind.OTHER, 100_000_000));
+        assertThatThrownBy(() -> limits.admit("a", CallerLimits.Kind.OTHER, 100_000_000))
+                .hasMessageContaining("10 calls a second");
     }
 
     private static JsonNode echo(@Nullable Key caller, CallFields fields) {

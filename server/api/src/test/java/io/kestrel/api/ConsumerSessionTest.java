@@ -146,7 +146,7 @@ class ConsumerSessionTest {
         StreamPlace place = session.readAfterCommit(1, Duration.ofMinutes(1)).next();
         // More than a burst.
         for (int page = 0; page < 45; page++) {
-            limits.onDone(limits.admit(KEY, System.nanoTime()));
+            limits.onDone(limits.admit(KEY, CallerLimits.Kind.OTHER, System.nanoTime()));
             place = session.readAfter(place, 1, Duration.ofMinutes(1)).next();
         }
 

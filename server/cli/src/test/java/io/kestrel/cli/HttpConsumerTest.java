@@ -193,7 +193,26 @@ class HttpConsumerTest {
             HttpTrader.assertHas(messages(risk, TRADES + "&after=2").get(0), "{'symbol':'LOST','price':'3.50'}");
             expectOnlyTheRestoredTrade(
                     test, risk, TRADES + "&after=" + Generations.founding(2).id());
+            expectNothingAfterARetirement(test, risk.url());
         }
+    }
+
+    /** Kafka has no connection of that key's to close. */
+    private static void expectNothingAfterARetirement(TestCluster test, String url) throws Exception {
+        var risk = new HttpTrader(url, keyOf(test, "read risk --serial 3"));
+        String onward = TRADES + "&wait_ms=20000&after="
+                + risk.expect(TRADES + "&wait_ms=20000", "", "{'http':200}")
+                        .get("next")
+                        .asText();
+        test.ok("rotate secret add");
+        test.ok("rotate secret use");
+        var waiting = new FutureTask<>(() -> risk.once(onward, ""));
+        new Thread(waiting).start();
+        test.ok("rotate secret retire --scope read");
+        try (Cluster cluster = test.open()) {
+            trade(cluster, 7, 14, 1);
+        }
+        assertThat(waiting.get().path("messages")).isEmpty();
     }
 
     /** Leaves two trades, which risk has committed. */

@@ -10,6 +10,7 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TraderMessage;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -174,6 +175,27 @@ public abstract sealed class BaseSession permits Session, RangeSession {
         }
     }
 
+    /** A reply may have an order of an instrument that is newer than the loop's copy, without which its amounts mean nothing. */
+    final void whenShowable(OmsReply reply, Consumer<OmsReply> then) {
+        if (closed || !port.namesSymbols() || knowsInstrumentsOf(reply)) {
+            then.accept(reply);
+            return;
+        }
+        listings()
+                .refresh(() -> then.accept(
+                        knowsInstrumentsOf(reply)
+                                ? reply
+                                : new OmsReply.Failed("an order's instrument is not yet listed in every group")));
+    }
+
+    private boolean knowsInstrumentsOf(OmsReply reply) {
+        List<OmsReply.Order> orders = reply instanceof OmsReply.OpenOrders page
+                ? page.orders()
+                : reply instanceof OmsReply.OrderState state ? state.order() : List.of();
+        return orders.stream()
+                .allMatch(order -> listings().of(order.instrument()).id() != 0);
+    }
+
     final void onEarlyMessage() {
         if (++earlyMessages > MAX_EARLY_MESSAGES) {
             close(CloseCause.MALFORMED, "over " + MAX_EARLY_MESSAGES + " messages came before the logon was answered");
@@ -186,6 +208,11 @@ public abstract sealed class BaseSession permits Session, RangeSession {
 
     public final int keySerial() {
         return identity.serial();
+    }
+
+    /** See {@link Identity#secretNumberFor}. */
+    public final long keySecret() {
+        return secret;
     }
 
     /** Whether it was closed because {@link #finish} had nothing more to wait for. */

@@ -112,7 +112,8 @@ final class OmsGroup {
     }
 
     /** Asks on a session's behalf. Under earlier rules, only the reports tell of a revocation. */
-    void askAs(BaseSession session, OmsCall.Query query, Consumer<OmsReply> answer) {
+    void askAs(BaseSession session, OmsCall.Query query, Consumer<OmsReply> then) {
+        Consumer<OmsReply> answer = reply -> session.whenShowable(reply, then);
         var judged = new OmsCall.AskAs(session.identity, session.secret, OmsCall.CODEC.encode(query));
         if (judgesKeys) {
             send(judged, answer);

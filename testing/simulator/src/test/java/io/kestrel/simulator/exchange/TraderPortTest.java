@@ -322,6 +322,25 @@ class TraderPortTest {
         assertThat(bystander.disconnects).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplyWaitsUntilTheInstrumentsOfItsOrdersAreKnown(boolean ofOne) {
+        Seat alice = floor.logOn(FIRST_ACCOUNT, OTHER);
+        alice.order(1, false, GTC);
+        floor.await("the order rests", () -> alice.answers.size() == 1);
+        port.namesSymbols = true;
+        Session watcher = logOn(Scope.WATCH);
+        assertThat(watcher.listings().of(1).id()).isZero();
+
+        List<Integer> known = new ArrayList<>();
+        watcher.query(
+                ofOne ? new OmsCall.GetOrder(FIRST_ACCOUNT, 1) : new OmsCall.GetOpenOrders(FIRST_ACCOUNT, 0),
+                reply -> known.add(watcher.listings().of(1).id()));
+        floor.await("it is answered", () -> !known.isEmpty());
+
+        assertThat(known).containsExactly(1);
+    }
+
     private void holdAReportBack() {
         port.queuedBytes = Integer.MAX_VALUE;
         port.outstandingBytes = 1_000;
@@ -368,6 +387,7 @@ class TraderPortTest {
         long outstandingBytes;
         boolean messagesWait;
         boolean replaysAll;
+        boolean namesSymbols;
         boolean stallsAtSnapshot;
         String failsAt = "";
 
@@ -396,6 +416,11 @@ class TraderPortTest {
             if (stallsAtSnapshot && message instanceof TraderMessage.Snapshot) {
                 queuedBytes = Integer.MAX_VALUE;
             }
+        }
+
+        @Override
+        public boolean namesSymbols() {
+            return namesSymbols;
         }
 
         @Override
