@@ -10,6 +10,7 @@ import io.kestrel.simulator.exchange.SimReplica;
 import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
 import io.kestrel.stream.Positions;
+import io.kestrel.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** With two groups of each kind, the loss of a whole group delays only what that group holds. */
 class IsolationTest {
     private static final long BUDGET_BYTES = 8 << 10;
+    private static final String EVERY_TRADE = "every trade of the first group is published";
 
     @ParameterizedTest
     @ValueSource(strings = {"oms-2", "matching-2"})
@@ -32,6 +34,15 @@ class IsolationTest {
         Scenario scenario = twoOfEach(ExchangeSize.of(3));
         scenario.group(group).hosts().forEach(SimHost::pause);
         assertThatTheFirstGroupsTrade(scenario);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOthersTradesArePublishedWhileABusGroupIsLost(boolean frozen) {
+        Scenario scenario = twoOfEach(ExchangeSize.of(3));
+        scenario.group("bus-2").hosts().forEach(frozen ? SimHost::pause : SimHost::crash);
+
+        KnownBug.expectFailure("JN-14", EVERY_TRADE, () -> assertThatTheFirstGroupsTrade(scenario));
     }
 
     /** A trades stream is in the order of settlement, so the first trade that waits for its result holds up the later ones. */
@@ -126,7 +137,7 @@ class IsolationTest {
                     .isGreaterThan(resultId)
                     .isEqualTo(scenario.output(matching, "results-1").last().id());
             long tradeId = scenario.output(oms, "trades-1").last().id();
-            assertThat(settlement.committedId("trades-1")).isEqualTo(tradeId);
+            assertThat(settlement.committedId("trades-1")).as(EVERY_TRADE).isEqualTo(tradeId);
             roundsWithTrades += tradeId > settledId ? 1 : 0;
             settledId = tradeId;
         }
