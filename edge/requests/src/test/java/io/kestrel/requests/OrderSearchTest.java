@@ -68,7 +68,7 @@ final class OrderSearchTest {
             assertThat(found.get(found.size() - 1))
                     .isEqualTo(
                             !known.isOrder()
-                                    ? new OrderSearch.Absent()
+                                    ? new OrderSearch.NoOrder(known.answer().outcome())
                                     : known.closed().isEmpty()
                                             ? new OrderSearch.Refused(
                                                     number, known.answer().outcome())
@@ -129,7 +129,7 @@ final class OrderSearchTest {
                 .map(ClosedOrder::isFilled)
                 .containsExactly(false, true);
         assertThat(new AccountRecord(record, ACCOUNT)
-                        .closedOrders(AccountRecord.Cursor.from(venue.timeMs - 1_000), 10)
+                        .closedOrders(AccountRecord.Cursor.from(venue.timeMs - 1_000), 10, List.of())
                         .orders())
                 .map(order -> order.marketBuy().orElseThrow().sizedBy().orElseThrow())
                 .containsExactly(SizedBy.LOTS, SizedBy.CASH);
