@@ -66,9 +66,17 @@ public sealed interface OmsCall {
         public static final int RULES = 5;
     }
 
-    /** From a node. Matching group 0 stands for this group's own streams, and so for every instrument. */
+    /**
+     * From a node. Matching group 0 stands for this group's own streams, and so for every instrument.
+     *
+     * @param ofReceiver what that matching group or the bus last said, which holds until a leader hears from it again
+     */
     @Tag(2)
-    record SetPressure(int matchingGroup, Pressure level) implements OmsCall {}
+    record SetPressure(int matchingGroup, Pressure level, @Since(8) Pressure ofReceiver) implements OmsCall {
+        public SetPressure(int matchingGroup, Pressure level) {
+            this(matchingGroup, level, level);
+        }
+    }
 
     /** From a node, under the sixth rules: has a matching group send a receipt, which shows its time. */
     @Tag(61)

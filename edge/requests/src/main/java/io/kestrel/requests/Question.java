@@ -40,7 +40,7 @@ public sealed interface Question {
     @Tag(7)
     record Accept(RecordGap gap) implements Question {}
 
-    /** @param fingerprint of a sound sealed part's files, or else zero */
+    /** The {@code fingerprint} is that of a sound sealed part's files, or else zero. */
     record Verdict(boolean yes, @Since(8) long fingerprint) {
         static final Codec<Verdict> CODEC = Codec.of(Verdict.class);
     }

@@ -62,6 +62,36 @@ class PressureTest {
     }
 
     @Test
+    void soDoesItTakeBackWhatAnEarlierLeaderRaisedForTheGroupsOwnLackOfRoom() {
+        scenario.group("bus-1").hosts().forEach(SimHost::crash);
+        List<SimReplica> full = scenario.peersOf(first);
+        full.forEach(replica -> replica.host().disk().setNearlyFull(true));
+        scenario.awaitLog(first, VENUE_IS + "FULL");
+        scenario.waitSeconds(1);
+        first.host().crash();
+
+        full.forEach(replica -> replica.host().disk().setNearlyFull(false));
+
+        scenario.awaitLog(scenario.awaitSuccessorOf(first), VENUE_IS + "NONE");
+        scenario.healAndAudit();
+    }
+
+    @Test
+    void aNewLeaderKeepsThePressureOfABusThatItHasNotHeard() {
+        fillBus(true);
+        scenario.awaitLog(first, VENUE_IS + "FULL");
+        scenario.waitSeconds(1);
+        scenario.group("bus-1").hosts().forEach(SimHost::crash);
+
+        scenario.handOver(second);
+        scenario.waitSeconds(3);
+
+        assertThat(scenario.logOf(second)).noneMatch(line -> line.startsWith("pressure on"));
+        fillBus(false);
+        scenario.healAndAudit();
+    }
+
+    @Test
     void aMemberThatANewLeaderHasNotHeardHasNoRoom() {
         List<SimReplica> full = scenario.peersOf(first);
         full.forEach(replica -> replica.host().disk().setNearlyFull(true));

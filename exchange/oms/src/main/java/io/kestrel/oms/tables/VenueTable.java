@@ -55,6 +55,7 @@ public final class VenueTable implements Pricing {
     private final RecordList<Instrument> definitions;
     private final Table symbols;
     private final LongArray pressures;
+    private final LongArray pressuresBeyondReceivers;
     private final LongArray instrumentsInGroup;
 
     /**
@@ -81,6 +82,7 @@ public final class VenueTable implements Pricing {
         terms = memory.since(OmsState.LAYOUT_OF_RULES_2).array(0);
         later = memory.since(OmsState.LAYOUT_OF_RULES_2).array(3);
         reportsTransfers = memory.since(OmsState.LAYOUT_OF_RULES_5).array(1);
+        pressuresBeyondReceivers = memory.since(OmsState.LAYOUT_OF_RULES_8).array(Instrument.MAX_MATCHING_GROUP + 1);
     }
 
     public long get(int field) {
@@ -318,8 +320,16 @@ public final class VenueTable implements Pricing {
         return PRESSURES[(int) pressures.get(matchingGroup)];
     }
 
-    public void setPressure(int matchingGroup, Pressure level) {
+    /** The part of that level which the receiver of the streams caused. All of it, if it was set under rules that did not say. */
+    public Pressure receiverPressure(int matchingGroup) {
+        return PRESSURES[(int) (pressures.get(matchingGroup) - pressuresBeyondReceivers.get(matchingGroup))];
+    }
+
+    public void setPressure(int matchingGroup, Pressure level, Pressure ofReceiver) {
         pressures.set(matchingGroup, level.ordinal());
+        if (has(Feature.RECEIVERS_PRESSURE)) {
+            pressuresBeyondReceivers.set(matchingGroup, Math.max(0, level.ordinal() - ofReceiver.ordinal()));
+        }
     }
 
     /** The higher of a matching group's pressure and this group's own. */

@@ -38,7 +38,7 @@ final class InputControl {
     private final ReplicaView replica;
     private final Proposer proposer;
     private final Pressures pressures;
-    /** For the venue and each matching group: the last level that took in every receiver, or that this leader found. */
+    /** For the venue and each matching group: what its receiver has last said, or what this leader found in the log. */
     private final Map<Integer, Pressure> lastKnown = new HashMap<>();
 
     private long term;
@@ -123,7 +123,7 @@ final class InputControl {
         matchingGroups = oms.matchingGroups();
         boolean known = pressures.isOverallKnown();
         long refusalsBytes = Math.max(LEAST_REFUSALS_BYTES, pressures.reserveBytes() / REFUSALS_PARTS);
-        if (pressures.of(Streams.requests(Streams.source(group))) == Pressure.FULL) {
+        if (pressures.ownOf(Streams.requests(Streams.source(group))) == Pressure.FULL) {
             // The rest of the budget is no less than the reserve, and a request's record is larger than the request.
             roomBytes = Math.min(roomBytes, Math.min(refusalsBytes, pressures.reserveBytes() / 4));
         } else if (pressures.ofGroupsDisks() == Pressure.FULL) {
@@ -131,10 +131,10 @@ final class InputControl {
         } else if (known || nowNs - ledNs > HEARING_NS) {
             roomBytes = Long.MAX_VALUE;
         }
-        set(oms, 0, pressures.overall(), known);
+        set(oms, 0, pressures.own(), pressures.ofReceivers(), known);
         for (int matching : matchingGroups) {
             String orders = Streams.orders(Streams.source(group), matching);
-            set(oms, matching, pressures.of(orders), pressures.isKnown(orders));
+            set(oms, matching, pressures.ownOf(orders), pressures.ofReceiver(orders), pressures.isKnown(orders));
         }
         tick(oms, 0, nowNs);
     }
@@ -147,15 +147,20 @@ final class InputControl {
         }
     }
 
-    /** What a new leader has not heard neither raises the logged level nor lowers it. */
-    private void set(OmsMachine oms, int matching, Pressure least, boolean known) {
+    /** A receiver that this leader has not heard keeps the pressure that the log gives it. */
+    private void set(OmsMachine oms, int matching, Pressure own, Pressure heard, boolean known) {
         if (known) {
-            lastKnown.put(matching, least);
+            lastKnown.put(matching, heard);
         }
-        Pressure level = least.worse(lastKnown.computeIfAbsent(matching, oms::pressure));
+        Pressure ofReceiver = heard.worse(lastKnown.computeIfAbsent(matching, oms::receiverPressure));
+        Pressure level = own.worse(ofReceiver);
         if (oms.pressure(matching) != level) {
             platform.log("pressure on " + (matching == 0 ? "the venue" : "matching-" + matching) + " is now " + level);
-            propose(new OmsCall.SetPressure(matching, level));
+        }
+        if (oms.pressure(matching) != level
+                || (Feature.RECEIVERS_PRESSURE.isIn(oms.rules().started())
+                        && oms.receiverPressure(matching) != ofReceiver)) {
+            propose(new OmsCall.SetPressure(matching, level, ofReceiver));
         }
     }
 

@@ -54,13 +54,37 @@ public final class Pressures {
 
     /** The worst of the group's disks and logs, its streams and the bus behind them. Orders and reports are apart. */
     public Pressure overall() {
+        return own().worse(ofReceivers());
+    }
+
+    /** The part of {@link #overall} that any leader of this group sees for itself. */
+    public Pressure own() {
         Pressure worst = ofGroupsDisks();
         for (Route route : routes.all()) {
             if (route.closesVenue()) {
-                worst = worst.worse(isOfReceipts(route) ? route.pressure(budgetBytes) : of(route));
+                worst = worst.worse(route.pressure(budgetBytes));
             }
         }
         return worst;
+    }
+
+    /** The part that it must be told. */
+    public Pressure ofReceivers() {
+        Pressure worst = Pressure.NONE;
+        for (Route route : routes.all()) {
+            if (route.closesVenue() && !isOfReceipts(route)) {
+                worst = worst.worse(route.receiverPressure());
+            }
+        }
+        return worst;
+    }
+
+    public Pressure ownOf(String stream) {
+        return routes.find(stream).map(route -> route.pressure(budgetBytes)).orElse(Pressure.NONE);
+    }
+
+    public Pressure ofReceiver(String stream) {
+        return routes.find(stream).map(Route::receiverPressure).orElse(Pressure.NONE);
     }
 
     /**
@@ -86,16 +110,12 @@ public final class Pressures {
         return routes.all().stream().allMatch(route -> !route.closesVenue() || route.knowsReceiverPressure());
     }
 
-    /** The same for {@link #of(String)}. */
+    /** The same for {@link #ofReceiver}. */
     public boolean isKnown(String stream) {
         return routes.find(stream).map(Route::knowsReceiverPressure).orElse(true);
     }
 
     /** The worse of one stream's own pressure and its receiver's. */
-    public Pressure of(String stream) {
-        return routes.find(stream).map(this::of).orElse(Pressure.NONE);
-    }
-
     public Pressure of(Route route) {
         return route.pressure(budgetBytes).worse(route.receiverPressure());
     }
