@@ -36,6 +36,7 @@ public enum Feature {
     DISCOUNTING_CLOSED_IDS(8, "leaving the IDs of closed orders out of the room for recent ones"),
     KEEPING_FUTURE_IDS(8, "remembering an ID until its date has come"),
     RECORDING_SET_DATES(8, "recording where the date was set"),
+    RECEIVERS_PRESSURE(8, "logging a receiver's pressure apart from the group's own"),
     ;
 
     private final int since;

@@ -72,7 +72,8 @@ public sealed interface OmsCall {
      * @param ofReceiver what that matching group or the bus last said, which holds until a leader hears from it again
      */
     @Tag(2)
-    record SetPressure(int matchingGroup, Pressure level, @Since(8) Pressure ofReceiver) implements OmsCall {
+    record SetPressure(
+            int matchingGroup, Pressure level, @Since(8) Pressure ofReceiver) implements OmsCall {
         public SetPressure(int matchingGroup, Pressure level) {
             this(matchingGroup, level, level);
         }
