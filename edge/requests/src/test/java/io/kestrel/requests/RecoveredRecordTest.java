@@ -1,5 +1,6 @@
 package io.kestrel.requests;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,7 +136,7 @@ final class RecoveredRecordTest {
                     lost.catchUp();
                 },
                 () -> {
-                    Block results = onTheirWay.get("results-1");
+                    Block results = requireNonNull(onTheirWay.get("results-1"));
                     onTheirWay.put("results-1", Block.of(INTERIM, (int) results.count(), results.messages()));
                     deliver(onTheirWay, venue.timeMs);
                 },
