@@ -134,7 +134,7 @@ final class Inventory implements Closeable {
         return List.copyOf(folders.values());
     }
 
-    /** @param publishedIds see {@link Verdict} */
+    /** See {@link Verdict} for the IDs. */
     Verdict verdict(Map<String, Long> publishedIds) {
         Wiring wiring = new Wiring(cluster.config());
         Map<String, Verdict.Group> groups = new TreeMap<>();
