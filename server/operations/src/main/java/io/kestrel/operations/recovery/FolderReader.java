@@ -41,7 +41,7 @@ public final class FolderReader {
     private final Backup backup;
     private final Map<String, LostRefusals.Saved> savedByGroup = new HashMap<>();
 
-    /** @throws IllegalArgumentException if the backup is not of this cluster's groups */
+    /** Throws an {@link IllegalArgumentException} if the backup is not of this cluster's groups */
     public FolderReader(Cluster cluster, Backup backup) {
         this.cluster = cluster;
         this.backup = backup;

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 public record LostPlaces(Set<String> nodes) {
     public static final LostPlaces NONE = new LostPlaces(Set.of());
 
-    /** @throws IllegalArgumentException if one is not a replica or a ledger of the cluster */
+    /** Throws an {@link IllegalArgumentException} if one is not a replica or a ledger of the cluster */
     public static LostPlaces named(Collection<String> names, ClusterConfig config) {
         for (String name : names) {
             NodeConfig node = config.node(name);
