@@ -32,6 +32,8 @@ public sealed interface OmsReply {
      * @param skippedItems malformed items of gateways' batches
      * @param strayResults results and receipts that contradict this group's orders; anything but zero is an alarm
      * @param nextAuditNumber the number that the audit trail's next entry will have; zero from a release before 0.4.0
+     * @param recovery changes with each restore and forced admission, which may lose listings, assets and accounts. Whoever keeps a copy of
+     *     those must then read it anew. It is zero before the eighth rules
      */
     @Tag(3)
     record Venue(
@@ -53,7 +55,8 @@ public sealed interface OmsReply {
             @Since(5) boolean reportsTransfers,
             @Since(6) int assetDefinitions,
             @Since(6) int retiredInstruments,
-            @Since(6) List<LostResults> lostResults)
+            @Since(6) List<LostResults> lostResults,
+            @Since(8) long recovery)
             implements OmsReply {}
 
     /** Results that a restore has passed over. Whatever trades the group had made of them are undone. */
@@ -326,7 +329,7 @@ public sealed interface OmsReply {
 
     /** Oldest first. */
     @Tag(9)
-    record Revocations(List<Identity> keys, boolean more) implements OmsReply {}
+    record Revocations(List<Identity> keys, boolean more, @Since(8) long recovery) implements OmsReply {}
 
     /** Entries are numbered from 1. A gap in the numbers is where old ones have made room. */
     @Tag(10)

@@ -34,6 +34,7 @@ public final class RevokedKeys implements Caller.Answer {
     private long askedNs;
     private volatile long knownNs;
     private int count;
+    private long recovery;
     private @Nullable Identity last;
     private long nextAskNs;
 
@@ -107,8 +108,10 @@ public final class RevokedKeys implements Caller.Answer {
             return;
         }
         List<Identity> keys = page.keys();
-        if (count > 0 && (keys.isEmpty() || !keys.get(0).equals(last))) {
-            // A restore has shortened the list.
+        boolean recovered = page.recovery() != recovery;
+        recovery = page.recovery();
+        if (count > 0 && (recovered || keys.isEmpty() || !keys.get(0).equals(last))) {
+            // A recovery has shortened the list, or put it in another order.
             count = 0;
             ask();
             return;
@@ -133,7 +136,7 @@ public final class RevokedKeys implements Caller.Answer {
         caller.call(true, OmsCall.CODEC.encode(new OmsCall.GetRevocations(skip())), this);
     }
 
-    /** Each page starts with the last key of the one before, which shows that it is still the same list. */
+    /** Each page starts with the last key of the one before, which under earlier rules is all that shows that it is the same list. */
     private int skip() {
         return Math.max(0, count - 1);
     }

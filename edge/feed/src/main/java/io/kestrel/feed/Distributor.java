@@ -162,6 +162,10 @@ public final class Distributor implements MarketData {
     }
 
     Topic topic(Listed listed, Channel channel, Function<String, Listed> listings) {
+        Topic open = topics.get(new Name(listed.id(), channel));
+        if (open != null && open.hasLostItsSymbol()) {
+            open.finish(open.causeOfLoss());
+        }
         return topics.computeIfAbsent(new Name(listed.id(), channel), name -> {
             Topic topic = new Topic(this, listed, channel, listings);
             upstream.open(topic);

@@ -30,6 +30,10 @@ final class FollowedBook implements BookFeed.Listener {
         this.listed = listed;
     }
 
+    boolean shows(Listed wanted) {
+        return listed.isShownAs(wanted);
+    }
+
     Edition editionOf(Channel channel) {
         for (Edition edition : editions) {
             if (edition.channel == channel) {

@@ -62,12 +62,12 @@ final class Topic {
     }
 
     boolean hasLostItsSymbol() {
-        return listings.apply(listed.symbol()).id() != listed.id();
+        return !listings.apply(listed.symbol()).isShownAs(listed);
     }
 
     String causeOfLoss() {
         return listings.apply(listed.symbol()).id() == 0
-                ? "order management does not say what is listed"
+                ? "order management does not say that the symbol is listed"
                 : "the symbol now belongs to another instrument";
     }
 

@@ -226,6 +226,10 @@ public final class WatchedBooks {
         GroupBooks group = groups.computeIfAbsent(number, unused -> new GroupBooks(loop, config, number, key));
         lookouts.forEach(GroupLink::close);
         lookouts.clear();
+        FollowedBook former = books.get(listed.id());
+        if (former != null && !former.shows(listed)) {
+            former.onGap("the listing has changed");
+        }
         boolean followed = books.containsKey(listed.id());
         FollowedBook book = books.computeIfAbsent(listed.id(), unused -> new FollowedBook(this, loop, group, listed));
         FollowedBook.Edition edition = book.editionOf(topic.channel);

@@ -191,6 +191,17 @@ class DistributorTest implements BookSource {
         assertThat(topics).singleElement().matches(topic -> topic.listed.id() == 2);
     }
 
+    @Test
+    void aNumberThatARecoveryHasGivenToAnotherListingGetsANewTopicAtOnce() {
+        Socket socket = subscriber("book");
+        listed = Listed.of(new Instrument(1, "A/B", "0.5", "0.1", 1));
+        new Socket().send("subscribe", "book");
+        runForMs(1);
+
+        assertThat(socket.got).containsExactly("page 0", "book_gap the symbol now belongs to another instrument");
+        assertThat(topics).singleElement().matches(topic -> topic.listed.equals(listed));
+    }
+
     private Socket subscriber(String channel) {
         Socket socket = new Socket().send("subscribe", channel);
         distributor.poll(nowNs);

@@ -60,7 +60,7 @@ class MarketNoticesTest {
         questions
                 .remove()
                 .accept(new OmsReply.Venue(
-                        1, 6, 0, venue, List.of(), 1, 0, 0, 0, 0, 0, 0, 0, 1, List.of(), false, 0, 0, List.of()));
+                        1, 6, 0, venue, List.of(), 1, 0, 0, 0, 0, 0, 0, 0, 1, List.of(), false, 0, 0, List.of(), 0));
         var listing = new OmsReply.Listing(
                 new Instrument(1, "I1", "1", "1", 1),
                 venue,

@@ -37,7 +37,9 @@ final class MarketCalls {
     private final Supplier<Backend> backend;
     private final MarketHistory history;
     private final MarketFollower follower;
-    private final Map<Integer, Recent<Top>> books = new ConcurrentHashMap<>();
+
+    /** Not by number, which after a recovery may be another's, in another matching group. */
+    private final Map<Instrument, Recent<Top>> books = new ConcurrentHashMap<>();
     private final Recent<JsonNode> tickers = new Recent<>(Duration.ofSeconds(1), this::allTickers);
 
     private record Level(long price, BigInteger lots) {}
@@ -124,7 +126,7 @@ final class MarketCalls {
     private JsonNode book(CallFields fields) {
         long depth = fields.number("depth", 1, MOST_LEVELS, 20);
         Instrument instrument = catalogue().instrument(fields.text("symbol"));
-        Top top = books.computeIfAbsent(instrument.id(), id -> new Recent<>(BOOK_LIFE, () -> readTop(instrument)))
+        Top top = books.computeIfAbsent(instrument, first -> new Recent<>(BOOK_LIFE, () -> readTop(instrument)))
                 .get();
         ObjectNode out = about(instrument).put("time", top.timeMs);
         for (boolean buy : List.of(true, false)) {

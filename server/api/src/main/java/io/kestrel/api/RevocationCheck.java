@@ -17,6 +17,7 @@ final class RevocationCheck {
     private final OmsClient group;
     private final Set<Identity> revoked = new HashSet<>();
     private int count;
+    private long recovery;
     private @Nullable Identity last;
     private long askedNs = System.nanoTime();
 
@@ -36,13 +37,14 @@ final class RevocationCheck {
         }
     }
 
-    /** Each page starts with the last key of the one before, which shows that no restore has shortened the list. */
+    /** Each page starts with the last key of the one before, which under earlier rules is all that shows that no recovery has changed the list. */
     private void catchUp() {
         for (boolean more = true; more; ) {
             int skip = Math.max(0, count - 1);
             OmsReply.Revocations page = group.query(new OmsCall.GetRevocations(skip), OmsReply.Revocations.class);
             List<Identity> keys = page.keys();
-            boolean same = count == 0 || (!keys.isEmpty() && keys.get(0).equals(last));
+            boolean same = count == 0 || (page.recovery() == recovery && !keys.isEmpty() && keys.get(0).equals(last));
+            recovery = page.recovery();
             revoked.addAll(keys);
             count = same ? skip + keys.size() : 0;
             last = keys.isEmpty() ? null : keys.get(keys.size() - 1);

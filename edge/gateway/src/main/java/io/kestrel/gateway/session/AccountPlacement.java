@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Finds each account's group. Accounts never move, so the groups are asked only about one that is not yet known. */
+/** Finds each account's group. Only a recovery takes an account from its group, so the groups are asked only about one that is not yet known. */
 final class AccountPlacement {
     private final List<View> views = new ArrayList<>();
     /** Each with the clock's value when it came: only an answer to a later question can rule it out. */
@@ -36,6 +36,10 @@ final class AccountPlacement {
 
     void forget(Session session) {
         waiting.remove(session);
+    }
+
+    void doubt(OmsGroup recovered) {
+        views.get(recovered.number - 1).accounts = List.of();
     }
 
     private @Nullable OmsGroup groupOf(int account) {

@@ -44,10 +44,14 @@ final class OmsGroup {
     private final Caller caller;
     private final Lease lease;
     private final Saves saves;
+    private final Consumer<OmsGroup> onRecovery;
+    private long recovery;
     private long ledNs;
     private boolean judgesKeys;
 
-    OmsGroup(Platform platform, ClusterConfig config, int number, Key nodeKey) {
+    /** {@code onRecovery} is told that the group may have lost accounts, before anybody gets the answer that shows it. */
+    OmsGroup(Platform platform, ClusterConfig config, int number, Key nodeKey, Consumer<OmsGroup> onRecovery) {
+        this.onRecovery = onRecovery;
         this.number = number;
         this.name = "oms-" + number;
         List<Member> members = config.members(name);
@@ -132,6 +136,7 @@ final class OmsGroup {
                 }
                 if (reply instanceof OmsReply.Venue venue) {
                     judgesKeys = Feature.JUDGING_KEYS_OF_QUERIES.isIn(venue.rulesVersion());
+                    noteRecovery(venue.recovery());
                 }
                 // This link may find a new leader before the submitter's does.
                 submitter.onTerm(caller.term());
@@ -143,6 +148,13 @@ final class OmsGroup {
                 answer.accept(new OmsReply.Failed(cause));
             }
         });
+    }
+
+    private void noteRecovery(long latest) {
+        if (latest != recovery) {
+            recovery = latest;
+            onRecovery.accept(this);
+        }
     }
 
     void cancel(long call) {

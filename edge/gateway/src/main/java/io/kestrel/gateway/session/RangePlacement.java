@@ -9,6 +9,7 @@ import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsReply;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,8 +37,11 @@ final class RangePlacement {
     private final AccountPlacement placement;
     private final Map<Identity, Use> useByKey = new HashMap<>();
 
-    /** Zero where it is not known. Accounts never move. */
+    /** Zero where it is not known. */
     private byte[] groupByAccount = {};
+
+    /** Accounts whose group has had a recovery since it last named them. A new session waits until it is known where they are. */
+    private final BitSet doubted = new BitSet();
 
     RangePlacement(Platform platform, List<OmsGroup> groups, AccountPlacement placement) {
         this.platform = platform;
@@ -78,6 +82,14 @@ final class RangePlacement {
         Use use = useByKey.get(session.identity);
         if (use != null) {
             use.open.remove(session);
+        }
+    }
+
+    void doubt(OmsGroup recovered) {
+        for (int account = 0; account < groupByAccount.length; account++) {
+            if (groupOf(account) == recovered.number) {
+                doubted.set(account);
+            }
         }
     }
 
@@ -132,6 +144,7 @@ final class RangePlacement {
         long first = held.first() + skipped * held.stride();
         for (long account = first; account <= last; account += held.stride()) {
             groupByAccount[(int) account] = (byte) group.number;
+            doubted.clear((int) account);
         }
         return first <= last;
     }
@@ -145,10 +158,11 @@ final class RangePlacement {
         AccountRange range = session.keyRange();
         boolean[] holds = new boolean[groups.size() + 1];
         for (int account = range.first(); account <= range.last(); account++) {
-            if (groupOf(account) == 0 && needed.contains(account)) {
+            int group = doubted.get(account) ? 0 : groupOf(account);
+            if (group == 0 && needed.contains(account)) {
                 return account;
             }
-            holds[groupOf(account)] = true;
+            holds[group] = true;
         }
         session.join(groups.stream().filter(group -> holds[group.number]).toList());
         return 0;

@@ -80,7 +80,7 @@ public final class Sessions {
     public void onGrowth(ClusterConfig config) {
         relief.setGateways(config.members(NodeConfig.GATEWAY));
         while (groups.size() < config.groups("oms")) {
-            OmsGroup group = new OmsGroup(platform, config, groups.size() + 1, nodeKey);
+            OmsGroup group = new OmsGroup(platform, config, groups.size() + 1, nodeKey, this::doubtAccountsOf);
             groups.add(group);
             placement.add(group);
         }
@@ -175,6 +175,11 @@ public final class Sessions {
         platform.log("closing the connection of " + who + ": it caused " + fault + " at "
                 + Arrays.stream(fault.getStackTrace()).limit(5).toList());
         return "the gateway failed while it served this connection; its log has the cause";
+    }
+
+    private void doubtAccountsOf(OmsGroup recovered) {
+        placement.doubt(recovered);
+        ranges.doubt(recovered);
     }
 
     long polledNs() {

@@ -65,6 +65,7 @@ class PlacementCheckTest {
                 false,
                 0,
                 0,
-                List.of());
+                List.of(),
+ 0);
     }
 }

@@ -53,6 +53,15 @@ public record Listed(
                 relisted);
     }
 
+    /** Whether both show the same book in the same terms. After a recovery, a lost listing's number may be another's. */
+    public boolean isShownAs(Listed other) {
+        return id == other.id
+                && symbol.equals(other.symbol)
+                && matchingGroup == other.matchingGroup
+                && tick().equals(other.tick())
+                && lot().equals(other.lot());
+    }
+
     public BigDecimal tick() {
         return priceStep.size();
     }

@@ -19,8 +19,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** A loop's copy of one group's instruments. A listing changes only if it is retired and a new one takes its symbol. */
+/** A loop's copy of one group's instruments. A listing changes if it is retired and a new one takes its symbol, and a recovery may lose it. */
 public final class Listings {
     private static final long REFRESH_NS = 500_000_000;
 
@@ -31,10 +32,11 @@ public final class Listings {
     private Set<Runnable> waiting = new LinkedHashSet<>();
     private boolean refreshing;
     private long refreshedNs;
-    /** The group's count of them before the copy was read. */
-    private int assetDefinitions;
-    /** Likewise. */
-    private int retiredInstruments;
+    /** As it was before the copy was read. */
+    private @Nullable Version version;
+
+    /** While it and the number of instruments stay the same, so do the listings. */
+    private record Version(int group, long recovery, int assetDefinitions, int retiredInstruments) {}
 
     /** Asks an order-management group, and answers on the same loop. */
     public interface Source {
@@ -65,7 +67,7 @@ public final class Listings {
         return asset == null ? new Asset(id, "", "1") : asset;
     }
 
-    /** An asset is named once, so a late answer cannot undo a newer one. */
+    /** Between recoveries an asset is named once, so a late answer cannot undo a newer one. */
     public void learn(List<Asset> assets) {
         assets.forEach(asset -> assetsById.merge(
                 asset.id(), asset, (old, given) -> given.symbol().isEmpty() ? old : given));
@@ -130,11 +132,9 @@ public final class Listings {
             waiting = new LinkedHashSet<>();
             group.call(new OmsCall.GetVenue(), reply -> {
                 if (reply instanceof OmsReply.Venue venue) {
-                    boolean isCurrent = venue.instruments() == byId.size()
-                            && venue.assetDefinitions() == assetDefinitions
-                            && venue.retiredInstruments() == retiredInstruments;
-                    retiredInstruments = venue.retiredInstruments();
-                    assetDefinitions = venue.assetDefinitions();
+                    var now = new Version(venue.group(), venue.recovery(), venue.assetDefinitions(), venue.retiredInstruments());
+                    boolean isCurrent = now.equals(version) && venue.instruments() == byId.size();
+                    version = now;
                     if (isCurrent) {
                         finish(round);
                         return;
@@ -167,10 +167,12 @@ public final class Listings {
         });
     }
 
-    /** All at once, since the instrument that took another's symbol may be on any page. */
+    /** All at once, since the instrument that took another's symbol may be on any page. Nothing of the last copy stays. */
     private void take(List<OmsReply.Instruments> pages) {
-        // Those that no listing uses are looked up again when a report needs them.
-        assetsById.values().removeIf(asset -> asset.symbol().isEmpty());
+        // Assets that no listing uses are looked up again when a report needs them.
+        assetsById.clear();
+        bySymbol.clear();
+        byId.clear();
         Map<Integer, Integer> heirs = new HashMap<>();
         Map<Integer, OmsReply.Listing> listings = new TreeMap<>();
         for (OmsReply.Instruments page : pages) {

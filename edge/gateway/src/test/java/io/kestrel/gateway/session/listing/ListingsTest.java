@@ -20,6 +20,7 @@ class ListingsTest {
     private final List<String> symbols = new ArrayList<>();
 
     private int inSecondGroup;
+    private long recovery;
     private final List<Integer> retired = new ArrayList<>();
     private final List<SymbolMove> moves = new ArrayList<>();
     private final List<Asset> definitions = new ArrayList<>(List.of(new Asset(1, "", "1")));
@@ -67,6 +68,21 @@ class ListingsTest {
         assertThat(listings.after(0).filter(Listed::relisted)).map(Listed::id).containsExactly(2, 3, 4, 5);
     }
 
+    @Test
+    void whatARecoveryHasLostIsForgottenEvenIfTheCountsAreTheSame() {
+        symbols.addAll(List.of("A", "LOST"));
+        definitions.set(0, new Asset(1, "SOL", "0.1"));
+        listings.refresh(() -> {});
+        symbols.set(1, "NEW");
+        definitions.set(0, new Asset(1, "", "1"));
+        recovery++;
+        listings.refresh(() -> {});
+
+        assertThat(listings.of("LOST")).isEqualTo(Listed.UNKNOWN);
+        assertThat(listings.of("NEW").id()).isEqualTo(2);
+        assertThat(listings.asset(1)).isEqualTo(new Asset(1, "", "1"));
+    }
+
     private OmsReply pageOf(int id) {
         var instrument = new Instrument(id, symbols.get(id - 1), "1", "1", id == inSecondGroup ? 2 : 1);
         return new OmsReply.Instruments(
@@ -102,6 +118,7 @@ class ListingsTest {
                 false,
                 definitions.size(),
                 retired.size(),
-                List.of());
+                List.of(),
+ recovery);
     }
 }
