@@ -329,7 +329,8 @@ public sealed interface OmsReply {
 
     /** Oldest first. */
     @Tag(9)
-    record Revocations(List<Identity> keys, boolean more, @Since(8) long recovery) implements OmsReply {}
+    record Revocations(
+            List<Identity> keys, boolean more, @Since(8) long recovery) implements OmsReply {}
 
     /** Entries are numbered from 1. A gap in the numbers is where old ones have made room. */
     @Tag(10)

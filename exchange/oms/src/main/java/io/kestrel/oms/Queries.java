@@ -165,7 +165,9 @@ final class Queries {
         } else if (query instanceof OmsCall.GetRevocations get) {
             RecordList<Identity> keys = state.revocations.keys();
             return new OmsReply.Revocations(
-                    keys.slice(get.skip(), TEXT_PAGE_ITEMS), Math.max(get.skip(), 0) < keys.size() - TEXT_PAGE_ITEMS, state.accounts.reportsStart());
+                    keys.slice(get.skip(), TEXT_PAGE_ITEMS),
+                    Math.max(get.skip(), 0) < keys.size() - TEXT_PAGE_ITEMS,
+                    state.accounts.reportsStart());
         } else if (query instanceof OmsCall.GetAuditTrail get) {
             return new OmsReply.AuditTrail(
                     state.auditTrail.slice(get.afterNumber(), TEXT_PAGE_ITEMS),
@@ -213,7 +215,7 @@ final class Queries {
                 state.assets.definitions(),
                 venue.retiredCount(),
                 state.lostResults.slice(0, state.lostResults.size()),
- state.accounts.reportsStart());
+                state.accounts.reportsStart());
     }
 
     private OmsReply instruments(int afterId) {

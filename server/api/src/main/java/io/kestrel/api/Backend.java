@@ -56,6 +56,8 @@ final class Backend {
 
     private final Recent<PastListings> pastListings;
     private final Map<OmsClient, RevocationCheck> revocations = new HashMap<>();
+
+    /** By group. A recovery may lose accounts, so each {@link #undone} renews it. */
     private final Map<Integer, List<AccountRange>> knownAccounts = new ConcurrentHashMap<>();
 
     private final List<HeardLedger> ledgers;
@@ -150,7 +152,7 @@ final class Backend {
                 key.scope().isOfAccount() ? holder : venue.groups().get(0)));
     }
 
-    /** Zero unless an earlier {@link #holderOf} has shown it. It never waits. */
+    /** Zero unless an earlier call has shown it. It never waits. */
     int knownGroupOf(int account) {
         return knownAccounts.entrySet().stream()
                 .filter(group -> group.getValue().stream().anyMatch(range -> range.contains(account)))
@@ -249,6 +251,7 @@ final class Backend {
     Undone undone() {
         List<OmsReply.Venue> groups =
                 venue.groups().stream().map(OmsClient::venue).toList();
+        groups.forEach(group -> knownAccounts.put(group.group(), group.accounts()));
         venuesGeneration = Generations.of(groups.get(0).lastReportId());
         if (venuesGeneration == 1) {
             return Undone.NOTHING;

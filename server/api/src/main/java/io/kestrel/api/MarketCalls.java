@@ -40,6 +40,7 @@ final class MarketCalls {
 
     /** Not by number, which after a recovery may be another's, in another matching group. */
     private final Map<Instrument, Recent<Top>> books = new ConcurrentHashMap<>();
+
     private final Recent<JsonNode> tickers = new Recent<>(Duration.ofSeconds(1), this::allTickers);
 
     private record Level(long price, BigInteger lots) {}

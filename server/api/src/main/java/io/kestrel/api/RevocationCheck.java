@@ -43,7 +43,10 @@ final class RevocationCheck {
             int skip = Math.max(0, count - 1);
             OmsReply.Revocations page = group.query(new OmsCall.GetRevocations(skip), OmsReply.Revocations.class);
             List<Identity> keys = page.keys();
-            boolean same = count == 0 || (page.recovery() == recovery && !keys.isEmpty() && keys.get(0).equals(last));
+            boolean same = count == 0
+                    || (page.recovery() == recovery
+                            && !keys.isEmpty()
+                            && keys.get(0).equals(last));
             recovery = page.recovery();
             revoked.addAll(keys);
             count = same ? skip + keys.size() : 0;

@@ -20,7 +20,8 @@ class ForcedCopiesTest {
 
     @Test
     void aLostListingsNumberGoesToAnother() throws Exception {
-        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --gateways 1 --instruments 2")) {
+        try (TestCluster local =
+                new TestCluster(dir.resolve("cluster")).up("--replicas 1 --gateways 1 --instruments 2")) {
             Disks disks = new Disks(local, dir);
             local.ok("deposit --account 1 --asset 0 --amount 100000 --id cash");
             String key = local.ok("key trade 1").get(0);
@@ -49,7 +50,8 @@ class ForcedCopiesTest {
 
     @Test
     void lostAccountsGoToAnotherGroup() throws Exception {
-        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --gateways 1 --oms-groups 2");
+        try (TestCluster local =
+                        new TestCluster(dir.resolve("cluster")).up("--replicas 1 --gateways 1 --oms-groups 2");
                 Cluster cluster = local.open()) {
             Disks disks = new Disks(local, dir);
             TestApi api = new TestApi(local, cluster);
@@ -72,8 +74,10 @@ class ForcedCopiesTest {
         String order = "{'symbol':'I1','side':'buy','price':'7','quantity':'1'}";
         assertThat(Await.until(TestCluster.PATIENCE, () -> api.post("orders", key, order) == 409))
                 .isTrue();
-        try (JsonTrader broker = logOn(local, local.ok("key broker 900003-900004").get(0))) {
-            broker.send("{'type':'new','account':900003,'request':1,'symbol':'I1','side':'buy','price':'7','quantity':'1'}");
+        try (JsonTrader broker =
+                logOn(local, local.ok("key broker 900003-900004").get(0))) {
+            broker.send(
+                    "{'type':'new','account':900003,'request':1,'symbol':'I1','side':'buy','price':'7','quantity':'1'}");
             assertThat(broker.skipTo("refused").get("outcome").asText()).isEqualTo("insufficient_funds");
         }
     }
@@ -85,6 +89,7 @@ class ForcedCopiesTest {
     }
 
     private JsonTrader connect(TestCluster local, String node) throws IOException {
-        return new JsonTrader(http, "ws://127.0.0.1:" + local.process(node).node().ports().webSocket());
+        return new JsonTrader(
+                http, "ws://127.0.0.1:" + local.process(node).node().ports().webSocket());
     }
 }

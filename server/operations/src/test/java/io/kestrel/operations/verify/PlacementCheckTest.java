@@ -66,6 +66,6 @@ class PlacementCheckTest {
                 0,
                 0,
                 List.of(),
- 0);
+                0);
     }
 }

@@ -132,7 +132,8 @@ public final class Listings {
             waiting = new LinkedHashSet<>();
             group.call(new OmsCall.GetVenue(), reply -> {
                 if (reply instanceof OmsReply.Venue venue) {
-                    var now = new Version(venue.group(), venue.recovery(), venue.assetDefinitions(), venue.retiredInstruments());
+                    var now = new Version(
+                            venue.group(), venue.recovery(), venue.assetDefinitions(), venue.retiredInstruments());
                     boolean isCurrent = now.equals(version) && venue.instruments() == byId.size();
                     version = now;
                     if (isCurrent) {

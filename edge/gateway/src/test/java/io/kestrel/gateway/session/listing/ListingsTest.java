@@ -119,6 +119,6 @@ class ListingsTest {
                 definitions.size(),
                 retired.size(),
                 List.of(),
- recovery);
+                recovery);
     }
 }
