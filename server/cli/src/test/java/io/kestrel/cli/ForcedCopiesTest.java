@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.protocol.Outcome;
@@ -9,9 +10,11 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gateways, feeds and APIs run on through a forced admission, which loses something that they have a copy of. */
+@Timeout(600)
 class ForcedCopiesTest {
     private final HttpClient http = HttpClient.newHttpClient();
 
@@ -21,18 +24,19 @@ class ForcedCopiesTest {
     @Test
     void aLostListingsNumberGoesToAnother() throws Exception {
         try (TestCluster local =
-                new TestCluster(dir.resolve("cluster")).up("--replicas 1 --gateways 1 --instruments 2")) {
+                new TestCluster(dir.resolve("cluster")).up("--replicas 1 --feeds 1")) {
             Disks disks = new Disks(local, dir);
             local.ok("deposit --account 1 --asset 0 --amount 100000 --id cash");
             String key = local.ok("key trade 1").get(0);
             Path stale = disks.copyOf("oms-1-a");
-            local.ok("add-instrument --instrument 3 --symbol LOST --base 3 --tick 0.01 --lot 100");
+            local.ok("stop gateway-2");
+            local.ok("add-instrument --instrument 9 --symbol LOST --base 8 --tick 0.01 --lot 100");
             logOn(local, key).close();
             try (JsonTrader reader = connect(local, "feed-1")) {
                 reader.send("{'type':'subscribe','symbol':'LOST'}").expect("{'type':'book_snapshot'}");
 
                 disks.force("oms-1-a", stale);
-                local.ok("add-instrument --instrument 3 --symbol NEW --base 4");
+                local.ok("add-instrument --instrument 9 --symbol NEW --base 9");
 
                 reader.expect("{'type':'book_gap','symbol':'LOST'}");
                 reader.send("{'type':'subscribe','symbol':'LOST'}").expect("{'type':'failed'}");
@@ -51,11 +55,12 @@ class ForcedCopiesTest {
     @Test
     void lostAccountsGoToAnotherGroup() throws Exception {
         try (TestCluster local =
-                        new TestCluster(dir.resolve("cluster")).up("--replicas 1 --gateways 1 --oms-groups 2");
+                        new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2");
                 Cluster cluster = local.open()) {
             Disks disks = new Disks(local, dir);
             TestApi api = new TestApi(local, cluster);
             Path stale = disks.copyOf("oms-1-a");
+            local.ok("stop gateway-2");
             addAndUseAccounts(local, cluster, api, 1);
 
             disks.force("oms-1-a", stale);
@@ -82,10 +87,17 @@ class ForcedCopiesTest {
         }
     }
 
+    /** A gateway closes its sessions when it first hears of the admission, so it may take a second try. */
     private JsonTrader logOn(TestCluster local, String key) throws Exception {
-        JsonTrader json = connect(local, "gateway-1");
-        json.send("{'type':'logon','heartbeat_ms':300000,'key':'" + key + "'}").expect("{'type':'logged_on'}");
-        return json;
+        while (true) {
+            JsonTrader json = connect(local, "gateway-1");
+            JsonNode answer = json.send("{'type':'logon','heartbeat_ms':300000,'key':'" + key + "'}").expect("{}");
+            if (answer.get("type").asText().equals("logged_on")) {
+                return json;
+            }
+            json.close();
+            assertThat(answer.path("cause").asText()).as(answer.toString()).isEqualTo("unavailable");
+        }
     }
 
     private JsonTrader connect(TestCluster local, String node) throws IOException {
