@@ -23,8 +23,7 @@ class ForcedCopiesTest {
 
     @Test
     void aLostListingsNumberGoesToAnother() throws Exception {
-        try (TestCluster local =
-                new TestCluster(dir.resolve("cluster")).up("--replicas 1 --feeds 1")) {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --feeds 1")) {
             Disks disks = new Disks(local, dir);
             local.ok("deposit --account 1 --asset 0 --amount 100000 --id cash");
             String key = local.ok("key trade 1").get(0);
@@ -54,8 +53,7 @@ class ForcedCopiesTest {
 
     @Test
     void lostAccountsGoToAnotherGroup() throws Exception {
-        try (TestCluster local =
-                        new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2");
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --oms-groups 2");
                 Cluster cluster = local.open()) {
             Disks disks = new Disks(local, dir);
             TestApi api = new TestApi(local, cluster);
@@ -91,7 +89,8 @@ class ForcedCopiesTest {
     private JsonTrader logOn(TestCluster local, String key) throws Exception {
         while (true) {
             JsonTrader json = connect(local, "gateway-1");
-            JsonNode answer = json.send("{'type':'logon','heartbeat_ms':300000,'key':'" + key + "'}").expect("{}");
+            JsonNode answer = json.send("{'type':'logon','heartbeat_ms':300000,'key':'" + key + "'}")
+                    .expect("{}");
             if (answer.get("type").asText().equals("logged_on")) {
                 return json;
             }
