@@ -53,6 +53,38 @@ class RecoveryTest {
         scenario.healAndAudit();
     }
 
+    @Test
+    void oldDisksElectNobodyHoweverOftenTheyArePutBackAndTheTrueOnesStillDo() {
+        var scenario = new Scenario(3);
+        List<SimReplica> members = new ArrayList<>(scenario.peersOf(scenario.awaitLeader("oms-1")));
+        members.add(scenario.awaitLeader("oms-1"));
+        List<SimDisk.Backup> oldDisks = disksOf(members);
+        scenario.trade(100);
+        scenario.exchange.drainAndAudit();
+        members.forEach(member -> member.host().crash());
+        List<SimDisk.Backup> trueDisks = disksOf(members);
+
+        for (int time = 0; time < 3; time++) {
+            startOn(oldDisks, members, scenario);
+            scenario.waitSeconds(3);
+            assertThat(scenario.group("oms-1").leader()).isEmpty();
+        }
+
+        startOn(trueDisks, members, scenario);
+        scenario.healAndAudit();
+    }
+
+    private static List<SimDisk.Backup> disksOf(List<SimReplica> members) {
+        return members.stream().map(member -> member.host().disk().backup()).toList();
+    }
+
+    private static void startOn(List<SimDisk.Backup> disks, List<SimReplica> members, Scenario scenario) {
+        for (int at = 0; at < members.size(); at++) {
+            scenario.replaceDisk(members.get(at), disks.get(at));
+        }
+        members.forEach(member -> member.host().start());
+    }
+
     @ParameterizedTest
     @MethodSource("everyGroup")
     void anyMajorityResumesAfterProcessCrashes(String group, int replicas) {

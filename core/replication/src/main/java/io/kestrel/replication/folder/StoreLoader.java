@@ -55,13 +55,17 @@ public final class StoreLoader {
                 snapshot.term());
 
         Witness.Promise promise = witness.read();
+        // A loss that is noted only on the disk is forgotten when an old disk is put back again.
+        Witness.Promise last = promise != null ? promise : witness.readRetired();
         String loss = found == null ? "its data folder is empty or has no ballot" : loader.damage;
-        if (found != null && loss.isEmpty() && promise != null && !keeps(found, log.baseIndex(), log::has, promise)) {
-            loss = "its disk is behind what it promised: term " + promise.term() + ", entry " + promise.lastIndex();
+        if (found != null && loss.isEmpty() && last != null && !keeps(found, log.baseIndex(), log::has, last)) {
+            loss = "its disk is behind what it promised: term " + last.term() + ", entry " + last.lastIndex();
         }
         boolean admitted = promise != null && loss.isEmpty();
         if (!admitted) {
-            witness.clear();
+            if (promise != null) {
+                witness.retire(promise);
+            }
             platform.log("recovering, because " + (loss.isEmpty() ? "nothing proves that its disk is not old" : loss));
         }
 

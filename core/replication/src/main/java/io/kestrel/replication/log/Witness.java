@@ -34,6 +34,9 @@ public final class Witness {
     private static final Envelope<Promise> ENVELOPE = new Envelope<>(Promise.class);
     private static final int SLOT_BYTES = Scratchpad.WITNESS_BYTES / 2;
 
+    /** Within the first slot, which is then empty. So no release takes that record for a promise in force. */
+    private static final int RETIRED_AT = 16;
+
     private final Scratchpad pad;
     private final Writer scratch = new Writer();
     private long serial;
@@ -53,6 +56,17 @@ public final class Witness {
         Promise even = ENVELOPE.open(bytes, 0);
         Promise odd = ENVELOPE.open(bytes, SLOT_BYTES);
         return even == null || (odd != null && odd.serial > even.serial) ? odd : even;
+    }
+
+    /** The last promise of a node that has not been admitted since, if it was {@linkplain #retire retired}. */
+    public @Nullable Promise readRetired() {
+        return ENVELOPE.open(new UnsafeBuffer(pad.read()), RETIRED_AT);
+    }
+
+    /** From now on a promise admits no disk, but still shows any disk that lacks it to be old. */
+    public synchronized void retire(Promise promise) {
+        clear();
+        pad.write(RETIRED_AT, ENVELOPE.seal(promise, scratch));
     }
 
     /** A kill in mid-write leaves the other slot, and nothing newer than that has been acknowledged. */
