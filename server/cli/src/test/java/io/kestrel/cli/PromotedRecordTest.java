@@ -9,7 +9,6 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Outcome;
-import io.kestrel.stream.Positions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,11 +35,9 @@ class PromotedRecordTest {
                     var taker = new TestTrader(cluster, cluster.tradeKey(2))) {
                 assertThat(maker.sell(1, 100, 10)).isEqualTo(Outcome.ACCEPTED);
                 SitesTest.awaitFarRecord(local);
-                long sentId = lastId(local, "orders-1-1");
                 local.process("matching-1-a").pause();
                 var answer = CompletableFuture.supplyAsync(() -> taker.buy(1, 100, 4));
-                assertThat(Await.until(TestCluster.PATIENCE, () -> lastId(local, "orders-1-1") > sentId))
-                        .isTrue();
+                awaitFrozenCash(local);
                 SitesTest.awaitFarRecord(local);
                 local.ok("stop keeper-standby");
                 local.process("matching-1-a").resume();
@@ -108,6 +105,34 @@ class PromotedRecordTest {
         }
     }
 
+    @Test
+    void anOrderBehindAResumeThatWasOnItsWayIsCancelledToo() throws IOException {
+        try (TestCluster local = funded()) {
+            try (Cluster cluster = local.open();
+                    var maker = new TestTrader(cluster, cluster.tradeKey(1));
+                    var taker = new TestTrader(cluster, cluster.tradeKey(2))) {
+                assertThat(maker.sell(1, 100, 10)).isEqualTo(Outcome.ACCEPTED);
+                local.ok("halt");
+                local.ok("stop matching-1-a");
+                local.run("resume").failedWith(1, "New orders are already admitted");
+                var unanswered = CompletableFuture.supplyAsync(() -> taker.buy(1, 100, 4));
+                awaitFrozenCash(local);
+                SitesTest.awaitFarRecord(local);
+                assertThat(unanswered).isNotCompleted();
+                SitesTest.killTheServingSite(local);
+            }
+
+            assertThat(local.ok(PROMOTE)).noneMatch(line -> line.contains("more trades"));
+
+            assertThat(local.ok("requests --results --account 2"))
+                    .anyMatch(row -> row.contains(",cancelled,"))
+                    .noneMatch(row -> row.contains(",fill,"));
+            local.ok("resume");
+            assertThat(local.ok("instruments").get(1)).doesNotContain("halted");
+            local.ok("verify");
+        }
+    }
+
     private TestCluster funded() throws IOException {
         TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1 --standby");
         local.ok("deposit --account 1 --asset 1 --amount 10 --id stock");
@@ -120,13 +145,12 @@ class PromotedRecordTest {
         return local.runUnderClock("+20m", command).lines();
     }
 
-    private static long lastId(TestCluster local, String stream) throws IOException {
-        try (Cluster cluster = local.open()) {
-            return Positions.of(cluster.node("oms-1-a").status(TestCluster.PATIENCE))
-                    .output(stream)
-                    .last()
-                    .id();
-        }
+    /** The second account's buy has then been sent on. */
+    private static void awaitFrozenCash(TestCluster local) throws IOException {
+        assertThat(Await.until(
+                        TestCluster.PATIENCE,
+                        () -> local.ok("balances --account 2").stream().anyMatch(row -> row.startsWith("2,0,600,400"))))
+                .isTrue();
     }
 
     private static void damage(Path keeper, String stream) throws IOException {

@@ -6,6 +6,7 @@ import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Excerpt;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.Writer;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Brings a cut to rest, as a backup is, by delivering what is between its groups. The lost site may have published other messages
@@ -114,8 +116,26 @@ final class FinalDelivery {
     }
 
     private void deliver(Copy.Part receiver, String stream, Block block) {
-        give(receiver, stream, block);
+        give(receiver, stream, Streams.kind(stream).equals("orders") ? withoutResumes(block) : block);
         passOn(receiver, "");
+    }
+
+    /** A resume that was on its way would lift the halt for the orders behind it. So it only asks, and is told of the halt. */
+    private static Block withoutResumes(Block orders) {
+        Writer out = new Writer();
+        Reader all = new Reader().wrap(orders.messages());
+        for (Reader message = new Reader(); all.nextMessage(message); out.endMessage()) {
+            var bytes = new UnsafeBuffer(message.buffer(), message.position(), message.remaining());
+            if (Directive.isOne(message)
+                    && Directive.CODEC.decode(bytes) instanceof Directive.SetState wish
+                    && wish.instrument() == 0
+                    && wish.state() != TradingState.HALTED) {
+                Directive.CODEC.write(new Directive.Restrict(0, TradingState.OPEN, wish.place()), out.beginMessage());
+            } else {
+                out.beginMessage().bytes(bytes);
+            }
+        }
+        return new Block(orders.after(), orders.last(), out.view());
     }
 
     private void give(Copy.Part receiver, String stream, Block block) {
