@@ -6,6 +6,7 @@ import io.kestrel.client.NodeClient;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.recovery.Backup;
+import io.kestrel.operations.recovery.Manifest;
 import io.kestrel.operations.recovery.Plan;
 import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.NodeMessage;
@@ -141,6 +142,55 @@ class RestoreInventoryTest {
                     .anyMatch(line -> line.contains("requests-1: the ledgers have recorded"));
 
             assertThat(planOf(local).closedMs()).isGreaterThan(backupMs);
+        }
+    }
+
+    @Test
+    void matchingsFolderKeepsAnAdminKeyRevoked() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            String asClerk = "balances --key-file " + local.keyFile("admin clerk");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            local.ok("stop ledger-1");
+            local.ok("revoke admin clerk --serial 1");
+            local.ok("down");
+            new Disks(local, dir).erase("oms-1-a");
+            new Disks(local, dir).erase("bus-1-a");
+
+            assertThat(local.ok(restore() + " --accept-data-loss --bus-lost"))
+                    .anyMatch(line -> line.contains("matching-1: the revocation of") && line.contains("clerk"));
+
+            local.ok("up");
+            local.run(asClerk).failedWith(1, "revoked");
+        }
+    }
+
+    @Test
+    void aRestoreThatLacksNothingKeepsWhatAConsumerHasNotReadEvenAfterALaterClosing() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            List<String> streams = List.of("results-1", "trades-1", "changes-1");
+            streams.forEach(stream -> local.ok("register-consumer --stream " + stream + " risk"));
+            UnpublishedResultsTest.fund(local);
+            UnpublishedResultsTest.trade(local);
+            local.ok("stop gateway-1");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("backup"));
+            try (Cluster cluster = local.open()) {
+                cluster.venue().groups().get(0).closeDays(System.currentTimeMillis());
+            }
+            local.ok("down");
+
+            assertThat(local.ok(restore())).contains("the backup lacks nothing that was published");
+
+            assertThat(planOf(local).marks()).isNotEmpty();
+            local.ok("up");
+            local.ok("backup --hold-ms 1000 --to " + dir.resolve("later"));
+            Manifest first = Backup.open(dir.resolve("backup")).manifest();
+            assertThat(Backup.open(dir.resolve("later")).manifest().streams())
+                    .allMatch(stream -> stream.after().id() < stream.last().id())
+                    .extracting(Manifest.Published::after)
+                    .isEqualTo(first.streams().stream()
+                            .map(Manifest.Published::after)
+                            .toList());
+            local.ok("verify");
         }
     }
 

@@ -6,6 +6,7 @@ import io.kestrel.replication.folder.StoppedFolder;
 import io.kestrel.stream.Positions;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What one data folder of order management or matching shows of the time since a backup, if its whole log is taken for committed.
@@ -43,6 +44,15 @@ public record Evidence(
 
     /** The IDs after one, through another. */
     public record Range(String stream, long afterId, long lastId) {}
+
+    /** Every group logs the revocation of a key that can reach replicas, so matching's folders show those too. */
+    KeyBans bans() {
+        return new KeyBans(
+                Stream.concat(answers.bans.revoked().stream(), positions.revoked().stream())
+                        .distinct()
+                        .toList(),
+                answers.bans.claims());
+    }
 
     long lastId(String stream) {
         return positions.output(stream).last().id();

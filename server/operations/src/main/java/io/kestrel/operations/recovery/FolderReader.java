@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Reads this machine's stopped folders of order management and matching, and changes nothing in them. It needs no election, so one
@@ -84,9 +85,13 @@ public final class FolderReader {
         return node.isReplica() && !Planner.outlivesRestore(node);
     }
 
-    /** The keys that a group has in the backup. */
+    /** The keys that a group refuses in the backup. */
     KeyBans savedBans(String group) throws IOException {
-        return saved(group).bans();
+        KeyBans own = saved(group).bans();
+        return new KeyBans(
+                Stream.concat(own.revoked().stream(), backup.positionsOf(group).revoked().stream())
+                        .toList(),
+                own.claims());
     }
 
     /** Damage is part of the evidence. This throws only if the folder may be sound, and still cannot be read. */

@@ -123,6 +123,16 @@ final class Loss {
      * @param tails where the bus's streams end; empty if it is lost
      */
     void compare(Verdict verdict, Map<String, Position> tails) throws IOException {
+        verdict.folders()
+                .forEach(folder -> revoked.addAll(folder.answers().bans().revoked()));
+        for (String group : wiring.ofKind("matching")) {
+            List<Identity> saved = backup.positionsOf(group).revoked();
+            for (Evidence folder : verdict.of(group)) {
+                folder.bans().revoked().stream()
+                        .filter(key -> !saved.contains(key) && revoked.add(key))
+                        .forEach(key -> add(group + ": the revocation of " + key));
+            }
+        }
         revoked.addAll(verdict.bans().revoked());
         claims.addAll(verdict.bans().claims());
         lastTimeMs = Math.max(lastTimeMs, verdict.lastTimeMs());

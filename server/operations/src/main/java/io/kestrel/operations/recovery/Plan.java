@@ -1,6 +1,7 @@
 package io.kestrel.operations.recovery;
 
 import io.kestrel.platform.Identity;
+import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Generations;
 import io.kestrel.protocol.Position;
@@ -27,6 +28,7 @@ import java.util.List;
  * @param closedMs the latest date that anything shows. Statements may have been given for the days before it, and shared accounts' IDs
  *     of up to then carried out, so the restored date starts no earlier
  * @param unreadLedgers those that were named lost, or had no database
+ * @param marks what follows the backup in a stream that goes on unbroken: closings of days, and the like
  */
 public record Plan(
         String cluster,
@@ -44,7 +46,8 @@ public record Plan(
         @Since(6) List<RecordEnd> recordEnds,
         @Since(7) List<Cutoff.Range> cutoff,
         @Since(7) long closedMs,
-        @Since(8) List<String> unreadLedgers) {
+        @Since(8) List<String> unreadLedgers,
+        @Since(8) List<Messages> marks) {
     /** An earlier release would not look at the folders and ledgers that the plan has not read. */
     private static final int FORMAT = 3;
 
@@ -81,6 +84,7 @@ public record Plan(
                 recordEnds,
                 cutoff,
                 closedMs,
+                List.of(),
                 List.of());
     }
 
@@ -89,6 +93,8 @@ public record Plan(
 
     /** A node's data folder, with a number that changes whenever the node starts. */
     public record Folder(String node, long runs, @Since(8) long generation) {}
+
+    public record Messages(String stream, Block block) {}
 
     /** What a stream's next message follows. */
     public record Tail(String stream, Position position) {}
@@ -107,6 +113,14 @@ public record Plan(
     /** Only then do published IDs move to the generation's range. */
     public boolean losesData() {
         return tails.stream().allMatch(tail -> tail.position.id() == Generations.start(generation));
+    }
+
+    /** In their order. */
+    List<Block> marksOf(String stream) {
+        return marks.stream()
+                .filter(some -> some.stream.equals(stream))
+                .map(Messages::block)
+                .toList();
     }
 
     boolean hasRead(String node) {

@@ -6,6 +6,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.kafka.KafkaBus;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.record.Blocks;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.ClusterStatus.NodeState;
@@ -302,7 +303,25 @@ public final class Planner {
                 List.of(),
                 loss.isNothing() ? List.of() : cutoff.decide(generation).ranges(),
                 unfinishedPlans().stream().mapToLong(Plan::closedMs).reduce(loss.lastTimeMs(), Math::max),
-                inventory.unreadLedgers());
+                inventory.unreadLedgers(),
+                loss.isNothing() ? marksAfterBackup(loss, tails) : List.of());
+    }
+
+    /** A consumer may not have read them, so the restored sender must hold them like the backup's own messages. */
+    private List<Plan.Messages> marksAfterBackup(Loss loss, Map<String, Position> tails) throws IOException {
+        List<Plan.Messages> marks = new ArrayList<>();
+        for (Map.Entry<String, Position> tail : tails.entrySet()) {
+            String stream = tail.getKey();
+            long lastId = tail.getValue().id();
+            new Remains(cluster, false)
+                    .read(
+                            stream,
+                            loss.savedEnd(stream).id(),
+                            lastId,
+                            block -> marks.add(new Plan.Messages(
+                                    stream, Blocks.slice(block, 0, lastId).copy())));
+        }
+        return marks;
     }
 
     /** The folders that told an unfinished restore of its keys can no longer be run. */

@@ -19,9 +19,11 @@ import io.kestrel.platform.Identity;
 import io.kestrel.platform.Scratchpad;
 import io.kestrel.platform.real.disk.FileDisk;
 import io.kestrel.platform.real.disk.SharedScratchpad;
+import io.kestrel.protocol.Block;
 import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.NodeStatus;
+import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.Writer;
 import io.kestrel.replication.ReplicaSettings;
@@ -186,8 +188,11 @@ public final class Restorer {
         }
         var segments = new SegmentImport(disk, settings.groupStamp());
         for (String stream : wiring.outputsOf(group)) {
-            if (keepsMessagesOf(stream, wiring)) {
+            if (keepsMessagesOf(stream)) {
                 backup.read(backup.published(stream), block -> segments.add(stream, block));
+                for (Block block : plan.marksOf(stream)) {
+                    segments.add(stream, block);
+                }
             }
         }
         segments.finish();
@@ -239,7 +244,7 @@ public final class Restorer {
                         .distinct()
                         .map(stream -> new Positions.Output(
                                 stream,
-                                keepsMessagesOf(stream, wiring)
+                                keepsMessagesOf(stream)
                                         ? backup.published(stream).after()
                                         : plan.startOf(stream),
                                 plan.startOf(stream)))
@@ -254,11 +259,13 @@ public final class Restorer {
                 0);
     }
 
-    /** A stream that goes on unbroken moves to a new Kafka topic, which must get all that a consumer may not have read. */
-    private boolean keepsMessagesOf(String stream, Wiring wiring) {
-        return !wiring.config().kafka().isEmpty()
-                && !plan.losesData()
-                && backup.published(stream).last().equals(plan.startOf(stream));
+    /** A consumer may not have read them. A stream that goes on unbroken must refill a bus that loses them, or a new Kafka topic. */
+    private boolean keepsMessagesOf(String stream) {
+        Position held = backup.published(stream).last();
+        for (Block block : plan.marksOf(stream)) {
+            held = block.after().equals(held) ? block.last() : Position.START;
+        }
+        return !plan.losesData() && held.equals(plan.startOf(stream));
     }
 
     /** With these a leader gives a new Kafka the consumers' names before it trims. Before rules 4 only the manifest had them. */

@@ -33,7 +33,7 @@ record UnreadPlaces(Cluster cluster, Backup backup, Plan plan, Consumer<String> 
                 long timeMs = Streams.kind(folder.group()).equals("oms")
                         ? folder.log().timeMs()
                         : 0;
-                require(folder.node(), folder.answers().bans(), reader.savedBans(folder.group()), timeMs);
+                require(folder.node(), folder.bans(), reader.savedBans(folder.group()), timeMs);
             }
             for (String ledger : plan.unreadLedgers()) {
                 checkLedger(cluster.config().node(ledger));

@@ -80,8 +80,7 @@ record Verdict(
 
     /** Those of uncommitted entries too, since nothing is harmed by keeping them. */
     KeyBans bans() {
-        List<KeyBans> all =
-                folders.stream().map(folder -> folder.answers().bans()).toList();
+        List<KeyBans> all = folders.stream().map(Evidence::bans).toList();
         return new KeyBans(
                 all.stream().flatMap(bans -> bans.revoked().stream()).distinct().toList(),
                 all.stream().flatMap(bans -> bans.claims().stream()).distinct().toList());
