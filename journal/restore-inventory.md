@@ -22,6 +22,7 @@ An unread ledger counted as one at ID 0. The bus's tail stood in for its sender'
 | Replay through `Rehearsal`, as first designed | It needs a `Platform` and buffers, and sees nothing from before the snapshot. `Understudy` needs neither, and the segment files can be read by themselves |
 | CSV in the evidence, as first designed | Only the planner knows where the bus ends, and which folder goes furthest. So the evidence has blocks, and the planner writes one file a stream |
 | Demand `--lost` for an empty or damaged folder | Such a folder has been read, and counts as one that has lost data. The command reports it, since it may be a disk that is not mounted |
+| Fail on an entry that cannot be applied | It may be the reason for the restore. The first version failed there, and no flag helped. The replay now stops, keeps what it has, and proves no end |
 | Count a member that is named lost like an empty one | Hiding the only current folder would then give a proof to two old ones |
 | Take the latest date of all folders | One that is behind may have a false date that `set-time` has corrected. Each group's latest log gives its date |
 | Let other hosts' evidence prove a generation | It may be from before a later restore. It only rules numbers out |

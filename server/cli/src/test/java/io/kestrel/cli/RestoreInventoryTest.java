@@ -3,18 +3,23 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.NodeClient;
+import io.kestrel.node.Node;
 import io.kestrel.operations.Await;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.recovery.Backup;
 import io.kestrel.operations.recovery.Manifest;
 import io.kestrel.operations.recovery.Plan;
+import io.kestrel.platform.real.disk.FileDisk;
+import io.kestrel.platform.real.disk.SharedScratchpad;
 import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.NodeMessage;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
+import io.kestrel.replication.folder.StoppedFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -190,6 +195,42 @@ class RestoreInventoryTest {
                     .isEqualTo(first.streams().stream()
                             .map(Manifest.Published::after)
                             .toList());
+            local.ok("verify");
+        }
+    }
+
+    @Test
+    void aFolderThatCannotBeReadMustBeNamedAndOneThatIsDamagedNeedNot() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            orderAfterABackup(local);
+            local.ok("down");
+            Path oms = local.process("oms-1-a").node().dataDir();
+            Path matching = local.process("matching-1-a").node().dataDir();
+            try (Cluster cluster = local.open();
+                    FileDisk disk = FileDisk.lock(oms)) {
+                StoppedFolder.Summary poisoned = new StoppedFolder(disk)
+                        .replay(
+                                Node.settings(cluster.config(), "oms-1-a"),
+                                SharedScratchpad.open(cluster.config().id(), "oms-1-a"),
+                                image -> {},
+                                (index, timeMs, command) -> {
+                                    throw new IllegalStateException("a broken invariant");
+                                });
+                assertThat(poisoned.damage()).contains("cannot be applied", "a broken invariant");
+                assertThat(poisoned.standing()).isEqualTo(StoppedFolder.Standing.LOST_DATA);
+            }
+            // Matching now has another group's snapshot, which is sound.
+            Files.copy(oms.resolve("snapshot"), matching.resolve("snapshot"), StandardCopyOption.REPLACE_EXISTING);
+            Files.writeString(oms.resolve("snapshot"), "damaged");
+
+            Run evidence = local.run(restore() + " --write-evidence " + dir.resolve("evidence"));
+            evidence.failedWith(1, "matching-1-a cannot be read");
+            assertThat(evidence.out()).containsPattern("oms-1-a: .*the snapshot is damaged");
+            String lossy = restore() + " --accept-data-loss";
+            local.run(lossy).failedWith(1, "add --lost matching-1-a.");
+            local.ok(lossy + " --lost matching-1-a");
+
+            local.ok("up");
             local.ok("verify");
         }
     }

@@ -15,6 +15,7 @@ import io.kestrel.replication.snapshot.Snapshot;
 import io.kestrel.replication.snapshot.SnapshotFile;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,7 +72,8 @@ public record StoppedFolder(Disk disk) {
 
     /**
      * Gives out the snapshot and then the whole log, committed or not. If the snapshot is damaged, the summary has no entry, and
-     * whatever {@code images} has read is worthless.
+     * whatever {@code images} has read is worthless. A command that throws ends the replay, and counts as damage, since it may be why
+     * the group has stopped. Only an {@link UncheckedIOException} is passed on.
      */
     public Summary replay(ReplicaSettings settings, Scratchpad witness, Images images, Commands commands)
             throws IOException {
@@ -87,13 +89,14 @@ public record StoppedFolder(Disk disk) {
             long index = head.index();
             long timeMs = head.timeMs();
             List<Member> members = head.members();
+            String failure = "";
         };
         log.forEachAfter(head.index(), entry -> {
             last.term = entry.term();
             last.index = entry.index();
             last.timeMs = entry.timeMs();
-            if (entry.type() == LogEntry.COMMAND) {
-                commands.apply(entry.index(), entry.timeMs(), entry.payload());
+            if (entry.type() == LogEntry.COMMAND && last.failure.isEmpty()) {
+                last.failure = failureOf(entry, commands);
             } else if (entry.type() == LogEntry.MEMBERS) {
                 last.members = Membership.Roll.CODEC.decode(entry.payload()).members();
             }
@@ -104,8 +107,8 @@ public record StoppedFolder(Disk disk) {
                 last.index,
                 last.timeMs,
                 last.members.stream().map(Member::name).toList(),
-                standing(head, log, new Witness(witness).read()),
-                log.damage);
+                last.failure.isEmpty() ? standing(head, log, new Witness(witness).read()) : Standing.LOST_DATA,
+                last.failure.isEmpty() ? log.damage : last.failure);
     }
 
     /** The stamp of the member that wrote the folder, by its ballot or else its log. Empty if it has neither. */
@@ -144,6 +147,17 @@ public record StoppedFolder(Disk disk) {
             }
         }
         return named.stream().filter(roll -> !roll.members.isEmpty()).max(Members.BY_AGE);
+    }
+
+    private static String failureOf(LogEntry entry, Commands commands) {
+        try {
+            commands.apply(entry.index(), entry.timeMs(), entry.payload());
+            return "";
+        } catch (UncheckedIOException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            return "entry " + entry.index() + " cannot be applied: " + e;
+        }
     }
 
     private Snapshot readSnapshot(Images images) throws IOException {

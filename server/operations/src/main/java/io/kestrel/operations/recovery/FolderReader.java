@@ -25,9 +25,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -60,8 +63,13 @@ public final class FolderReader {
                 throw new KestrelException("a restore needs " + node.name() + " stopped");
             }
         }
+        List<String> failures = new ArrayList<>();
         for (NodeConfig node : nodes) {
-            report.accept(describe(read(node, new EvidenceFolder(folder))));
+            read(node, new EvidenceFolder(folder), why -> failures.add(node.name() + " cannot be read: " + why))
+                    .ifPresent(evidence -> report.accept(describe(evidence)));
+        }
+        if (!failures.isEmpty()) {
+            throw new KestrelException(String.join("\n", failures));
         }
     }
 
@@ -94,16 +102,24 @@ public final class FolderReader {
                 own.claims());
     }
 
-    /** Damage is part of the evidence. This throws only if the folder may be sound, and still cannot be read. */
-    Evidence read(NodeConfig node, EvidenceFolder into) throws IOException {
+    /** Damage is part of the evidence. There is none if the folder may be sound and still cannot be read, and {@code unread} hears why. */
+    Optional<Evidence> read(NodeConfig node, EvidenceFolder into, Consumer<String> unread) throws IOException {
         try (EvidenceFolder.Draft draft = into.begin(node.name())) {
-            String owner = new SiteFolders(cluster).isOutdated(node) ? "" : ownerOf(node);
-            long generation = GenerationSearch.ofStamp(cluster, owner);
-            Evidence evidence = generation == 0
-                    ? nothingIn(node, 0, StoppedFolder.Summary.EMPTY)
-                    : replay(node, generation, settingsOf(node, owner), draft);
+            Evidence evidence;
+            try {
+                String owner = new SiteFolders(cluster).isOutdated(node) ? "" : ownerOf(node);
+                long generation = GenerationSearch.ofStamp(cluster, owner);
+                evidence = generation == 0
+                        ? nothingIn(node, 0, StoppedFolder.Summary.EMPTY)
+                        : replay(node, generation, settingsOf(node, owner), draft);
+            } catch (UncheckedIOException ofTheDraft) {
+                throw ofTheDraft.getCause();
+            } catch (IOException | RuntimeException e) {
+                unread.accept(Objects.requireNonNullElse(e.getMessage(), e.toString()));
+                return Optional.empty();
+            }
             draft.finish(evidence);
-            return evidence;
+            return Optional.of(evidence);
         }
     }
 

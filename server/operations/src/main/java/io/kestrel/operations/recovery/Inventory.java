@@ -14,7 +14,6 @@ import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
-import io.kestrel.replication.log.ForeignDataException;
 import io.kestrel.requests.Reach;
 import io.kestrel.requests.RequestSource;
 import java.io.Closeable;
@@ -78,11 +77,7 @@ final class Inventory implements Closeable {
     void readLocalFolders() throws IOException {
         FolderReader reader = new FolderReader(cluster, backup);
         for (NodeConfig node : reader.localNodes()) {
-            try {
-                take(reader.read(node, scratch), scratch);
-            } catch (IOException | ForeignDataException e) {
-                unread.put(node.name(), String.valueOf(e.getMessage()));
-            }
+            reader.read(node, scratch, why -> unread.put(node.name(), why)).ifPresent(folder -> take(folder, scratch));
         }
         lost.requireAmong(unread, REMEDY);
         // What a group that the file lacks has done would be undone unnamed.

@@ -8,12 +8,10 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.LedgerRecord;
 import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.Streams;
-import io.kestrel.replication.log.ForeignDataException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** This machine's folders and ledgers that a plan has not read, since they were named lost or seemed empty. They may have turned up. */
@@ -26,7 +24,9 @@ record UnreadPlaces(Cluster cluster, Backup backup, Plan plan, Consumer<String> 
             List<Evidence> found = new ArrayList<>();
             for (NodeConfig node : reader.localNodes()) {
                 if (!plan.hasRead(node.name()) && GenerationSearch.ofFolder(cluster, node) < plan.generation()) {
-                    read(reader, node, scratch).ifPresent(found::add);
+                    reader.read(node, scratch, why -> report.accept(node.name() + " still cannot be read: " + why))
+                            .filter(folder -> folder.generation() > 0)
+                            .ifPresent(found::add);
                 }
             }
             for (Evidence folder : found) {
@@ -43,15 +43,6 @@ record UnreadPlaces(Cluster cluster, Backup backup, Plan plan, Consumer<String> 
             }
         } finally {
             scratch.delete();
-        }
-    }
-
-    private Optional<Evidence> read(FolderReader reader, NodeConfig node, EvidenceFolder into) {
-        try {
-            return Optional.of(reader.read(node, into)).filter(folder -> folder.generation() > 0);
-        } catch (IOException | ForeignDataException e) {
-            report.accept(node.name() + ", which the plan does without, still cannot be read: " + e.getMessage());
-            return Optional.empty();
         }
     }
 
