@@ -71,6 +71,37 @@ class ContainersTest {
     }
 
     @Test
+    void threeHostsProveThatABackupLacksNothing() throws IOException {
+        inANamespace(
+                "python3",
+                "three-hosts.py lossless",
+                (printed, witnesses) -> assertThat(String.join("\n", printed))
+                        .containsSubsequence("the backup lacks nothing", "its entries add up"));
+    }
+
+    @Test
+    void aRestoreKeepsARevocationThatOnlyOtherHostsFoldersShow() throws IOException {
+        inANamespace(
+                "python3",
+                "three-hosts.py outage",
+                (printed, witnesses) -> assertThat(String.join("\n", printed))
+                        .containsSubsequence(
+                                "oms-1-b: its folder is on another host",
+                                "the plan was made without oms-1-",
+                                "revoke trade key 1",
+                                "had been revoked before"));
+    }
+
+    @Test
+    void aRestoreWithoutTheBusKeepsARevocationThatOnlyOtherHostsLedgersShow() throws IOException {
+        inANamespace(
+                "python3",
+                "three-hosts.py bus-lost",
+                (printed, witnesses) -> assertThat(String.join("\n", printed))
+                        .containsSubsequence("--lost ledger-1,ledger-2", "had been revoked before"));
+    }
+
+    @Test
     void aLaterBackupChangesNoDayWhileTheLedgerThatHasItIsOnAnotherHost() throws IOException {
         inANamespace(
                 "bash",
@@ -128,7 +159,10 @@ class ContainersTest {
             command.addAll(List.of(dir.toString(), witnesses.toString()));
             command.addAll(Run.commandLine(List.of()));
             check.accept(
-                    Run.of(command, Duration.ofMinutes(script.endsWith("moves") ? 14 : 5))
+                    Run.of(
+                                    command,
+                                    Duration.ofMinutes(
+                                            script.endsWith("moves") || script.startsWith("three-hosts") ? 14 : 5))
                             .lines(),
                     witnesses);
         } finally {
