@@ -74,7 +74,7 @@ class ExactOrdersTest {
             case 0 -> whole;
             case 1 -> whole.substring(0, at) + whole.substring(at + 1);
             case 2 -> whole.substring(0, at) + "?" + whole.substring(at + 1);
-            case 3 -> framed(body, "9=" + (body.indexOf("10=000|")));
+            case 3 -> framed(body, "9=" + body.indexOf("10=000|"));
             default -> framed(body, "9=" + random.nextInt(2 * body.length()));
         };
 

@@ -1,5 +1,7 @@
 package io.kestrel.requests;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -38,7 +40,7 @@ final class ReplacedParts {
     synchronized void delete(Predicate<Part> unwanted) throws IOException {
         for (Part part : parts()) {
             if (unwanted.test(part)) {
-                Drafts files = oldestFirst.remove(part);
+                Drafts files = requireNonNull(oldestFirst.remove(part));
                 files.close();
                 Shelf.deleteDayIfEmpty(files.requests());
             }
