@@ -24,7 +24,7 @@ import java.util.function.Function;
 
 /** A group's answers since a backup that are in no published stream. Each refusal has used up a transfer's ID or a request's number. */
 public final class LostRefusals {
-    /** @param history all of the group's since the backup. Only some of it may have been published */
+    /** The history is all of the group's since the backup. Only some of it may have been published */
     public record Found(List<String> lines, List<OmsReply.AuditEntry> history) {
         static final Found NOTHING = new Found(List.of(), List.of());
     }
