@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.TimeInForce;
+import io.kestrel.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -157,6 +158,21 @@ class ExactOrdersTest {
         assertThat(firm.submitted.get(1).options)
                 .isEqualTo(firm.submitted.get(0).options)
                 .isNotEqualTo(firm.submitted.get(2).options);
+    }
+
+    @Test
+    void aStopForTheDayIsRejectedAsADayLimitOrderIs() {
+        firm.send("D", "11=a 55=I1 54=2 40=3 99=90 38=1 59=0").read(ANY);
+
+        KnownBug.expectFailure(
+                "public-15", "Expecting empty", () -> assertThat(lots()).isEmpty());
+    }
+
+    @Test
+    void anExecutionReportGoesBackToTheThirdParty() {
+        Map<Integer, String> report = firm.buy("11=a 115=CLIENT 59=0").read("8").get(0);
+
+        KnownBug.expectFailure("public-6", "128", () -> assertThat(report).containsEntry(128, "CLIENT"));
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.kestrel.kafka.broker.Topics;
 import io.kestrel.kafka.publish.Stranger;
 import io.kestrel.kafka.topic.TopicAudit;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.testkit.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,6 +81,7 @@ class KafkaContinuityTest extends KafkaScenario {
         try (var manual = new ManualConsumer(kafka.bootstrap(), topic, groupOf("risk"), 0, TIMEOUT)) {
             assertThat(manual.readThrough(200)).isEqualTo(idsFrom(1, 200));
         }
+        KnownBug.expectFailure("N7", "[previous ID]", () -> assertTopicIsHistoryThrough(200));
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.StreamConsumer;
 import io.kestrel.kafka.broker.Brokers;
 import io.kestrel.protocol.BusCall;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -116,8 +117,10 @@ class KafkaLostOffsetsTest extends LoneBrokerScenario {
         restartWithCopiesOf(OFFSETS);
 
         assertThat(firstLookOf(4)).map(BusCall.Cursor::consumer).contains("seen");
-        assertThat(idBeforeFirstRecordOf("seen")).isEqualTo(80);
-        assertThat(cursorOf("seen")).isEqualTo(80);
+        long resumesAfter = idBeforeFirstRecordOf("seen");
+        KnownBug.expectFailure(
+                "K19", "but was: 80L", () -> assertThat(resumesAfter).isEqualTo(20));
+        assertThat(cursorOf("seen")).isEqualTo(resumesAfter);
 
         bus.reset(STREAM, "seen", 20, TIMEOUT);
         assertThat(idBeforeFirstRecordOf("seen")).isEqualTo(20);

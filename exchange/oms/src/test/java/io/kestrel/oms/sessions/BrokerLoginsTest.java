@@ -19,6 +19,7 @@ import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Submission;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -129,6 +130,24 @@ class BrokerLoginsTest {
         assertThat(login(1_001, 1_100, ANN + 2, 0).outcome).isEqualTo(Outcome.FENCED);
         assertThat(send(before.session, 1_001, 1)).isEmpty();
         assertThat(login(1_001, 1_100, BOB + 1, TAKE_OVER).lastReport).isGreaterThan(before.lastReport);
+    }
+
+    @Test
+    void afterARestoreAnUnusedAccountsReportsGoOnFromTheNumberThatWasTold() {
+        oms.machine.startGeneration(2);
+        long ticket = login(1_001, 1_100, ANN + 1, TAKE_OVER).session;
+        long told = lastReportOf(1_002);
+
+        assertThat(send(ticket, 1_002, 1)).hasSize(1);
+
+        KnownBug.expectFailure(
+                "relay-4", "expected: 1L", () -> assertThat(lastReportOf(1_002)).isEqualTo(told + 1));
+    }
+
+    private long lastReportOf(int account) {
+        return oms.query(new OmsCall.GetNumbers(account, account), OmsReply.Numbers.class)
+                .lastReports()
+                .get(0);
     }
 
     @Test
