@@ -25,12 +25,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Reads this machine's stopped folders of order management and matching, and changes nothing in them. It needs no election, so one
@@ -59,8 +63,13 @@ public final class FolderReader {
                 throw new KestrelException("a restore needs " + node.name() + " stopped");
             }
         }
+        List<String> failures = new ArrayList<>();
         for (NodeConfig node : nodes) {
-            report.accept(describe(read(node, new EvidenceFolder(folder))));
+            read(node, new EvidenceFolder(folder), why -> failures.add(node.name() + " cannot be read: " + why))
+                    .ifPresent(evidence -> report.accept(describe(evidence)));
+        }
+        if (!failures.isEmpty()) {
+            throw new KestrelException(String.join("\n", failures));
         }
     }
 
@@ -84,21 +93,33 @@ public final class FolderReader {
         return node.isReplica() && !Planner.outlivesRestore(node);
     }
 
-    /** The keys that a group has in the backup. */
+    /** The keys that a group refuses in the backup. */
     KeyBans savedBans(String group) throws IOException {
-        return saved(group).bans();
+        KeyBans own = saved(group).bans();
+        return new KeyBans(
+                Stream.concat(own.revoked().stream(), backup.positionsOf(group).revoked().stream())
+                        .toList(),
+                own.claims());
     }
 
-    /** Damage is part of the evidence. This throws only if the folder may be sound, and still cannot be read. */
-    Evidence read(NodeConfig node, EvidenceFolder into) throws IOException {
+    /** Damage is part of the evidence. There is none if the folder may be sound and still cannot be read, and {@code unread} hears why. */
+    Optional<Evidence> read(NodeConfig node, EvidenceFolder into, Consumer<String> unread) throws IOException {
         try (EvidenceFolder.Draft draft = into.begin(node.name())) {
-            String owner = new SiteFolders(cluster).isOutdated(node) ? "" : ownerOf(node);
-            long generation = GenerationSearch.ofStamp(cluster, owner);
-            Evidence evidence = generation == 0
-                    ? nothingIn(node, 0, StoppedFolder.Summary.EMPTY)
-                    : replay(node, generation, settingsOf(node, owner), draft);
+            Evidence evidence;
+            try {
+                String owner = new SiteFolders(cluster).isOutdated(node) ? "" : ownerOf(node);
+                long generation = GenerationSearch.ofStamp(cluster, owner);
+                evidence = generation == 0
+                        ? nothingIn(node, 0, StoppedFolder.Summary.EMPTY)
+                        : replay(node, generation, settingsOf(node, owner), draft);
+            } catch (UncheckedIOException ofTheDraft) {
+                throw ofTheDraft.getCause();
+            } catch (IOException | RuntimeException e) {
+                unread.accept(Objects.requireNonNullElse(e.getMessage(), e.toString()));
+                return Optional.empty();
+            }
             draft.finish(evidence);
-            return evidence;
+            return Optional.of(evidence);
         }
     }
 
