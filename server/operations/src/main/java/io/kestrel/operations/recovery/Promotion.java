@@ -167,7 +167,7 @@ public final class Promotion {
                         false,
                         List.of(),
                         cut.cutoff(Ledgers.streams(config), generation).ranges(),
-                        cut.latestMs())
+                        cut.closedMs())
                 .write(folder.resolve("plan"));
         writeReport(cut, folder, next);
     }

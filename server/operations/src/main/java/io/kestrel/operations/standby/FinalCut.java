@@ -49,6 +49,7 @@ public final class FinalCut implements AutoCloseable {
     private final Map<String, List<Reel.Range>> unreadGaps;
     private final Set<Identity> revoked = new LinkedHashSet<>();
     private Map<String, List<Block>> caused = Map.of();
+    private long closedMs;
     private long latestMs;
 
     /** Replays the logs as far as they agree. {@code givenUp} names the losses that the operator accepts, as GROUP:ENTRY or STREAM:ID. */
@@ -89,7 +90,12 @@ public final class FinalCut implements AutoCloseable {
         return List.copyOf(revoked);
     }
 
-    /** The latest time in the logs, which may go on after the cut. */
+    /** The time of the last closing after the cut, or zero. */
+    public long closedMs() {
+        return closedMs;
+    }
+
+    /** The latest time in the logs, which may go on after the cut. It may be a guess. */
     public long latestMs() {
         return latestMs;
     }
@@ -280,12 +286,14 @@ public final class FinalCut implements AutoCloseable {
         } else if (command instanceof LogCommand.Revoke revoke) {
             revoked.add(revoke.key());
         } else if (command instanceof LogCommand.Call call && group.startsWith("oms-")) {
-            noteLost(group, OmsCall.CODEC.decode(call.body()));
+            noteLost(group, OmsCall.CODEC.decode(call.body()), timeMs);
         }
     }
 
-    private void noteLost(String group, OmsCall call) {
-        if (call instanceof OmsCall.Admin admin) {
+    private void noteLost(String group, OmsCall call, long timeMs) {
+        if (call instanceof OmsCall.CloseDays) {
+            closedMs = Math.max(closedMs, timeMs);
+        } else if (call instanceof OmsCall.Admin admin) {
             if (admin.change() instanceof OmsChange.Revoke revoke) {
                 revoked.add(revoke.key());
             } else {
