@@ -78,6 +78,7 @@ public final class Api {
     public void follow() {
         Backend now = backend;
         now.consumers.closeIdle();
+        follower.learnDate(now.venue.groups().get(0)::date);
         if (!follower.step(now::provedRecord, now.venue.groups().size(), now::unreadGroups)) {
             LockSupport.parkNanos(FOLLOW_NS);
         }

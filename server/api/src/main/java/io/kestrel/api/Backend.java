@@ -54,6 +54,7 @@ final class Backend {
 
     private final List<OrderLink> orderLinks;
 
+    private final Recent<OrderLink> datedLink = new Recent<>(Duration.ofMillis(100), this::learnDate);
     private final Recent<PastListings> pastListings;
     private final Map<OmsClient, RevocationCheck> revocations = new HashMap<>();
     private final Map<Integer, List<AccountRange>> knownAccounts = new ConcurrentHashMap<>();
@@ -100,6 +101,22 @@ final class Backend {
 
     OrderLink orderLink(int group) {
         return orderLinks.get(group - 1);
+    }
+
+    /** The venue's date, from any group that answers. */
+    long dateMs() {
+        return orderLinks.stream()
+                .filter(OrderLink::knowsDate)
+                .findFirst()
+                .orElseGet(datedLink::get)
+                .dateMs();
+    }
+
+    private OrderLink learnDate() {
+        return AnyGroup.ask(
+                venue,
+                "the date",
+                group -> orderLinks.get(venue.groups().indexOf(group)).learnDate());
     }
 
     /** It waits only if no earlier call has shown it. */

@@ -2,14 +2,12 @@ package io.kestrel.api;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.operations.Venue;
 import io.kestrel.protocol.Asset;
 import io.kestrel.protocol.FeeRates;
 import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.OmsReply;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -17,13 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /** The venue's instruments and assets at one time, by their numbers. */
 record Catalogue(
@@ -31,36 +22,8 @@ record Catalogue(
         Map<Integer, Asset> assets,
         Map<Integer, Integer> formerHolders,
         FeeRates defaultFees) {
-    private static final long HEAD_START_MS = 250;
-    private static final ExecutorService READERS =
-            Executors.newCachedThreadPool(new DefaultThreadFactory("catalogue", true));
-
-    /** Every group has each change that is complete. The first is preferred, so that answers agree about one that is not. */
     static Catalogue of(Venue venue) {
-        OmsClient first = venue.groups().get(0);
-        Future<Catalogue> firsts = READERS.submit(() -> of(first));
-        try {
-            try {
-                return firsts.get(HEAD_START_MS, TimeUnit.MILLISECONDS);
-            } catch (ExecutionException | TimeoutException e) {
-                return READERS.invokeAny(venue.groups().stream()
-                        .<Callable<Catalogue>>map(group -> group.equals(first) ? firsts::get : () -> ofLater(group))
-                        .toList());
-            }
-        } catch (ExecutionException e) {
-            throw new KestrelException("no group gives the instruments: " + e.getMessage(), e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new KestrelException("interrupted while reading the instruments", e);
-        }
-    }
-
-    private static Catalogue ofLater(OmsClient group) {
-        // A new group gets the market before its first account.
-        if (group.venue().accounts().isEmpty()) {
-            throw new KestrelException("a group without accounts may lack some instruments");
-        }
-        return of(group);
+        return AnyGroup.ask(venue, "the instruments", Catalogue::of);
     }
 
     private static Catalogue of(OmsClient group) {

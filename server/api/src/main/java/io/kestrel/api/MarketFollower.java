@@ -10,6 +10,7 @@ import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.Change;
 import io.kestrel.protocol.Cutoff;
 import io.kestrel.protocol.Generations;
+import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Reader;
 import io.kestrel.protocol.Streams;
@@ -39,6 +40,7 @@ final class MarketFollower {
     private volatile long levelNs = System.nanoTime() - STALE_NS;
     private volatile String cause = "reading the ledgers' trades";
 
+    private final VenueDate date = new VenueDate();
     private volatile long latestTradeMs;
     private final AtomicInteger clearings = new AtomicInteger();
     private final LossDates lossDates = new LossDates();
@@ -48,14 +50,29 @@ final class MarketFollower {
         this.history = history;
     }
 
-    /** This host's time, for a span that is to reach the present. Throws if the last trade that was read is from much later. */
+    /** Asks for the venue's date, unless it has a recent answer. It may block. */
+    void learnDate(Supplier<OmsReply.Date> group) {
+        long sentNs = System.nanoTime();
+        try {
+            if (!date.isRecent(sentNs)) {
+                date.onAnswer(group.get().timeMs(), sentNs, System.nanoTime());
+            }
+        } catch (KestrelException refusal) {
+            // Either the next step fails too, or the upgrade from 0.7.0 is not finished.
+        }
+    }
+
+    /**
+     * The time for a span that is to reach the present: the venue's date, or this host's until the eighth rules give that. Throws if the
+     * last trade that was read is from much later.
+     */
     long nowMs() {
-        long nowMs = System.currentTimeMillis();
+        long nowMs = date.at(System.nanoTime()).orElseGet(System::currentTimeMillis);
         if (latestTradeMs > nowMs + MarketHistory.MINUTE_MS) {
             throw new KestrelException(
                     "the latest trade is from the future, so this host's clock or the venue's is wrong");
         }
-        return nowMs;
+        return Math.max(nowMs, latestTradeMs);
     }
 
     /** Why the history is not of the last few seconds; empty if it is. Any thread may ask. */

@@ -49,13 +49,8 @@ final class OrderCalls {
                                 ApiRoute.Access.ANYONE,
                                 (caller, fields) -> JsonNodeFactory.instance
                                         .objectNode()
-                                        .put(
-                                                "time",
-                                                backend.get()
-                                                        .orderLink(1)
-                                                        .learnDate()
-                                                        .dateMs()))
-                        .in((caller, fields) -> "oms-1"));
+                                        .put("time", backend.get().dateMs()))
+                        .in((caller, fields) -> "order management"));
     }
 
     private ApiRoute route(String path, Action action, String... fields) {

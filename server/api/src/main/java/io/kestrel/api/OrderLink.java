@@ -11,23 +11,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /** The link that takes orders to one order-management group, and what its answers say of the venue's date. For any thread. */
 final class OrderLink {
-    /** The date may be set meanwhile. */
-    private static final long READING_LIFE_NS = 2_000_000_000;
-
-    /** The date was at least this when the answer came. */
-    private record Reading(long dateMs, long floorMs, long heardNs) {}
-
     final LockedSubmitter submitter = new LockedSubmitter(this::call);
 
     private final GroupClient group;
     private final OmsClient queries;
     private final Recent<OmsReply> question = new Recent<>(Duration.ofMillis(100), this::ask);
-    private volatile Reading reading = new Reading(0, 0, System.nanoTime() - READING_LIFE_NS);
+    private final VenueDate date = new VenueDate();
+    private volatile long floorMs;
     private volatile boolean hasRules;
 
     OrderLink(GroupClient group, OmsClient queries) {
@@ -38,9 +32,10 @@ final class OrderLink {
     /** It never fails: a call that has no answer in time gets {@link OmsReply.Failed}. */
     private CompletableFuture<OmsReply> call(OmsCall call) {
         DirectBuffer body = OmsCall.CODEC.encode(call);
+        long sentNs = System.nanoTime();
         return CompletableFuture.completedFuture(body)
                 .thenCompose(same -> group.callAsync(call instanceof OmsCall.Query, body, Backend.TIMEOUT))
-                .thenApply(answer -> note(OmsReply.CODEC.decode(answer)))
+                .thenApply(answer -> note(OmsReply.CODEC.decode(answer), sentNs))
                 .exceptionally(failure -> new OmsReply.Failed(String.valueOf(failure.getMessage())));
     }
 
@@ -57,8 +52,8 @@ final class OrderLink {
         return hasRules && (!needsId || knowsDate());
     }
 
-    private boolean knowsDate() {
-        return System.nanoTime() - reading.heardNs < READING_LIFE_NS;
+    boolean knowsDate() {
+        return date.isRecent(System.nanoTime());
     }
 
     /** Blocks unless it has a recent reading. */
@@ -70,14 +65,13 @@ final class OrderLink {
     }
 
     long dateMs() {
-        Reading latest = reading;
-        return latest.dateMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - latest.heardNs);
+        return date.at(System.nanoTime()).orElseThrow();
     }
 
     /** Just after a recovery, only IDs from a few seconds ahead are taken. */
     RequestId newId() {
         long nowMs = dateMs();
-        long timeMs = Math.min(Math.max(nowMs, reading.floorMs + 1), nowMs + RequestId.MOST_AHEAD_MS);
+        long timeMs = Math.min(Math.max(nowMs, floorMs + 1), nowMs + RequestId.MOST_AHEAD_MS);
         return RequestId.at(timeMs, ThreadLocalRandom.current());
     }
 
@@ -86,9 +80,10 @@ final class OrderLink {
         return call(new OmsCall.SubmitShared(List.of())).join();
     }
 
-    private OmsReply note(OmsReply reply) {
+    private OmsReply note(OmsReply reply, long sentNs) {
         if (reply instanceof OmsReply.SharedAnswers answers && answers.timeMs() != 0) {
-            reading = new Reading(answers.timeMs(), answers.floorMs(), System.nanoTime());
+            floorMs = answers.floorMs();
+            date.onAnswer(answers.timeMs(), sentNs, System.nanoTime());
         }
         return reply;
     }

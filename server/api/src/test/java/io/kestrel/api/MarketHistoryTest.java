@@ -62,6 +62,17 @@ class MarketHistoryTest {
     }
 
     @Test
+    void thePresentIsTheVenuesDateAndNotThisHostsTime() throws Exception {
+        try (var history = new MarketHistory(folder)) {
+            var follower = new MarketFollower(history, () -> Undone.NOTHING);
+            long dateMs = System.currentTimeMillis() - 3 * MarketHistory.DAY_MS;
+            follower.learnDate(() -> new OmsReply.Date(dateMs, ""));
+
+            assertThat(follower.nowMs()).isBetween(dateMs, dateMs + MarketHistory.DAY_MS);
+        }
+    }
+
+    @Test
     void aClockThatIsFarBehindTheLastTradeIsNotTakenForThePresent() throws Exception {
         trade(1);
         try (var history = new MarketHistory(folder)) {

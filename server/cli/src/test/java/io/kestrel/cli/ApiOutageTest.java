@@ -155,6 +155,7 @@ class ApiOutageTest {
 
             assertThat(api.get(call, account).get().statusCode()).isEqualTo(200);
             assertThat(api.get("instruments", account).get().body()).contains("I1", "I2");
+            assertThat(api.get("time", account).get().statusCode()).isEqualTo(200);
             assertThat(others)
                     .filteredOn(other -> other.isDone() && other.join().statusCode() == 503)
                     .hasSizeLessThan(3 * STUCK_CALLERS / 4);
