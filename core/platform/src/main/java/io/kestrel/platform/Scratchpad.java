@@ -12,6 +12,9 @@ public interface Scratchpad {
     /** Its date has so many at the end. */
     int DATE_BYTES = 256;
 
+    /** Just before those, the name of the monotonic clock that its tick and date go by. */
+    int CLOCK_BYTES = Long.BYTES;
+
     /** What was last written, padded with zeros to {@link #CAPACITY}; all zeros after a reboot. */
     byte[] read();
 

@@ -52,6 +52,7 @@ final class ReplicaProcess {
         String name = start.node().name();
         boolean asked = Boolean.getBoolean(NodeProcess.ONLY_ASKED);
         SharedScratchpad witness = SharedScratchpad.open(start.node().hosting().witnessDir(), config.id(), name);
+        witness.useThisProcessesClock();
         witness.keep(loop::log);
         loop.execute(Urgency.LOOP::assume);
         if (config.kafka().isEmpty()) {

@@ -48,6 +48,24 @@ public final class SharedScratchpad implements Scratchpad {
         return new SharedScratchpad(path(folder, clusterId, nodeName));
     }
 
+    /** Drops the tick and the date, as a reboot would, if they go by the monotonic clock of another time namespace. */
+    public void useThisProcessesClock() throws IOException {
+        Path offsets = Path.of("/proc/self/timens_offsets");
+        // Linux before 5.6 has no such namespaces.
+        useClock(Files.exists(offsets) ? Files.readString(offsets) : "");
+    }
+
+    synchronized void useClock(String offsets) {
+        int at = CAPACITY - DATE_BYTES - CLOCK_BYTES;
+        // Zero is from 0.7.0, which did not say.
+        long name = 1L << Integer.SIZE | Integer.toUnsignedLong(offsets.hashCode());
+        if (memory.getLong(at) != 0 && memory.getLong(at) != name) {
+            memory.setMemory(WITNESS_BYTES, at - WITNESS_BYTES, (byte) 0);
+            memory.setMemory(CAPACITY - DATE_BYTES, DATE_BYTES, (byte) 0);
+        }
+        memory.putLong(at, name);
+    }
+
     /** From now on puts the file back whenever it is deleted, as logind does to a user's files at logout. */
     public void keep(Consumer<String> log) {
         Thread keeper = new Thread(
