@@ -9,8 +9,10 @@ Found on real processes by a model that tested the back office under wrong clock
 **Fix.** From rules 8, `set-time` cuts the record and marks that cut. For a later time all rows before it count, from the last census before it (`DateSettings`). In older records, a cut that is dated before the previous one serves as the mark.
 Where there is no mark, a book that would have a row but not an earlier one is refused (`CountedRows`).
 
+`requests --results --to` took a part that was dated ahead as proof that all results had come. It now counts only parts after the mark.
+
 **A wrong first try.** That guard went by the order of reading. A part's rows are sorted by account, so it refused right books. It now goes by sequences and result IDs.
 
 **Not changed.** Take a falsely dated row that no mark follows: in a record of 0.7.0, or one that the bus delays beyond `set-time`. It is left out of the books until the instrument's next row, and those are then refused until the next census.
 
-**Tests.** `RecordGapsTest.rowsThatWereDatedAheadCountOnceTheDateHasBeenSet`, and the two tests after it.
+**Tests.** `RecordGapsTest.rowsThatWereDatedAheadCountOnceTheDateHasBeenSet`, and the three tests after it.

@@ -213,7 +213,11 @@ public final class RequestRecord {
     /** Whether it shows that none of so many matching groups has a result through a time that is still to come. */
     public boolean hasResultsThrough(long timeMs, int matchingGroups) {
         Chain chain = chain(Point.START, timeMs);
-        return hasResultsThrough(chain, chain.stretches, timeMs, matchingGroups);
+        Point set = DateSettings.lastBy(timeMs, chain, 0);
+        List<Stretch> sinceSet = chain.stretches.stream()
+                .filter(stretch -> set.isBefore(stretch.end()))
+                .toList();
+        return hasResultsThrough(chain, sinceSet, timeMs, matchingGroups);
     }
 
     private static boolean hasResultsThrough(Chain chain, List<Stretch> stretches, long timeMs, int matchingGroups) {

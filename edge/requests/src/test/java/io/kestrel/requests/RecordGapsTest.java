@@ -366,6 +366,20 @@ final class RecordGapsTest {
     }
 
     @Test
+    void aPartThatWasDatedAheadDoesNotShowThatAllResultsHaveCome() {
+        venue = new TestVenue(1, 8);
+        venue.timeMs += DAY_MS;
+        venue.trade(300);
+        venue.drain();
+        seal();
+        venue.timeMs -= DAY_MS;
+        venue.command(1, new OmsCall.MarkDate(false));
+
+        assertThat(copy("a").catchUp().record().hasResultsThrough(venue.timeMs + 1, TestVenue.GROUPS))
+                .isFalse();
+    }
+
+    @Test
     void theRecordMustReachWhatWasAwaitedWhicheverCopyAnswersThen() {
         venue.refuse(false, 5);
         TestCopy behind = copy("behind").catchUp();
