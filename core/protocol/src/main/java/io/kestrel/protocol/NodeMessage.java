@@ -99,6 +99,7 @@ public sealed interface NodeMessage {
      * What the receiver holds, and how much of it every consumer has durably committed.
      *
      * @param steadyMs the receiver's monotonic clock, or zero
+     * @param disputesDate whether the receiver's own date is in dispute
      */
     @Tag(38)
     record Tail(
@@ -107,9 +108,11 @@ public sealed interface NodeMessage {
             Position tail,
             long consumedId,
             Pressure pressure,
-            @Since(7) long steadyMs) implements NodeMessage {
+            @Since(7) long steadyMs,
+            @Since(8) boolean disputesDate)
+            implements NodeMessage {
         public Tail(String stream, long attempt, Position tail, long consumedId, Pressure pressure) {
-            this(stream, attempt, tail, consumedId, pressure, 0);
+            this(stream, attempt, tail, consumedId, pressure, 0, false);
         }
     }
 

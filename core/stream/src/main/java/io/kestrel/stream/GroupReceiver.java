@@ -113,6 +113,7 @@ public final class GroupReceiver implements Receiver, GroupLink.Listener {
             if (tail.steadyMs() != 0) {
                 receiversClock.onReading(tail.steadyMs(), fencedNs, platform.nanoTime());
             }
+            session.time().onAnswer(tail.disputesDate());
             session.onTail(tail.tail(), tail.consumedId(), tail.pressure());
         } else if (session != null && message instanceof NodeMessage.Refused refused && refused.attempt() == attempt) {
             session.onProof(refused.proof());

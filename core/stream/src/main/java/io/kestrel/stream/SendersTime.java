@@ -21,4 +21,7 @@ public interface SendersTime {
     default long doubtMs() {
         return 0;
     }
+
+    /** Each of the receiver's answers says whether it disputes that date. */
+    default void onAnswer(boolean disputesDate) {}
 }

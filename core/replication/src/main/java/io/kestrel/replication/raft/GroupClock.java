@@ -6,6 +6,7 @@ import io.kestrel.protocol.metrics.Metric;
 import io.kestrel.protocol.metrics.Readings;
 import io.kestrel.replication.ReplicaSettings;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,10 @@ public final class GroupClock {
     private final KeptDate date;
     private final SendersDates senders = new SendersDates();
     private Predicate<DirectBuffer> setsDate = command -> false;
+
+    /** The matching groups whose last answers to this leader have disputed its date. */
+    private final BitSet disputers = new BitSet();
+
     private boolean followsSenders;
     private boolean heardUndated;
     private boolean leading;
@@ -121,6 +126,11 @@ public final class GroupClock {
         followTheSenders();
     }
 
+    /** On a leader: a matching group's answer. It may have kept the true date while this group rebooted onto wrong clocks. */
+    public void onReceiver(int matchingGroup, boolean disputesDate) {
+        disputers.set(matchingGroup, disputesDate);
+    }
+
     /** This comes before any request for a vote on the link, so a winner has read the dates and clocks of all its voters. */
     void onConnected(String name) {
         peers.tell(name, new PeerMessage.AskTime(nowMs()));
@@ -155,6 +165,7 @@ public final class GroupClock {
         leading = true;
         disputedMs = 0;
         senders.clear();
+        disputers.clear();
         stampedMs = applier.lastTimeMs();
         long logOffsetMs = stampedMs - nowMs();
         if (date.isKnown() && mayHaveBeenSetSince()) {
@@ -209,9 +220,21 @@ public final class GroupClock {
         return date.isGuess();
     }
 
+    public boolean isDisputed() {
+        return leading && disputedMs != 0;
+    }
+
+    /** On a leader whose date a matching group disputes: what an operator must see to. */
+    public Optional<String> disputeAtMatching() {
+        return disputers.stream()
+                .mapToObj(group -> "matching-" + group
+                        + " disputes the date; correct any clock that is wrong, and run kestrel set-time")
+                .findFirst();
+    }
+
     /** On a leader in a dispute: what an operator must see to. */
     public Optional<String> dispute() {
-        return !leading || disputedMs == 0
+        return !isDisputed()
                 ? Optional.empty()
                 : Optional.of("its date, " + Instant.ofEpochMilli(timeMs()) + ", is " + Math.abs(disputedMs) / 1_000
                         + " s " + (disputedMs > 0 ? "behind " : "ahead of ")

@@ -351,7 +351,8 @@ public final class LeaderDesk {
                 tail,
                 program.consumedId(stream, tail.id()),
                 pressureOn(stream),
-                RemoteClock.nonZero(RemoteClock.millisOf(platform.nanoTime())));
+                RemoteClock.nonZero(RemoteClock.millisOf(platform.nanoTime())),
+                clock.isDisputed());
     }
 
     private Pressure pressureOn(String stream) {

@@ -46,7 +46,7 @@ final class ClosingDesk {
     }
 
     private Optional<String> doubt(OmsMachine oms) {
-        return clock.dispute().or(() -> guess(oms));
+        return clock.dispute().or(() -> guess(oms)).or(clock::disputeAtMatching);
     }
 
     /** On the leader: what an operator must see to, if the date is a guess. */

@@ -110,6 +110,11 @@ final class DeadlineClock {
             public long doubtMs() {
                 return node.replica().clock().doubtMs();
             }
+
+            @Override
+            public void onAnswer(boolean disputesDate) {
+                node.replica().clock().onReceiver(matchingGroup, disputesDate);
+            }
         };
     }
 

@@ -147,6 +147,20 @@ class DisputedDateTest {
     }
 
     @Test
+    void noDayClosesWhileMatchingHasKeptAnotherDate() {
+        restart(OMS, SimHost::cutPower, 300_000);
+
+        assertThat(closing(300_000))
+                .isInstanceOfSatisfying(
+                        OmsReply.Failed.class,
+                        failed -> assertThat(failed.cause()).contains("matching-1 disputes", "kestrel set-time"));
+
+        jump(OMS, -300_000);
+        setTime(OMS);
+        assertTradesAndClosesAt(0);
+    }
+
+    @Test
     void aShortPowerCutNeedsNoOperator() {
         restart(BOTH, SimHost::cutPower, 500_000);
 
