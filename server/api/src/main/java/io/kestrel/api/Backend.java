@@ -57,6 +57,8 @@ final class Backend {
     private final Recent<OrderLink> datedLink = new Recent<>(Duration.ofMillis(100), this::learnDate);
     private final Recent<PastListings> pastListings;
     private final Map<OmsClient, RevocationCheck> revocations = new HashMap<>();
+
+    /** By group. A recovery may lose accounts, so each {@link #undone} renews it. */
     private final Map<Integer, List<AccountRange>> knownAccounts = new ConcurrentHashMap<>();
 
     private final List<HeardLedger> ledgers;
@@ -167,7 +169,7 @@ final class Backend {
                 key.scope().isOfAccount() ? holder : venue.groups().get(0)));
     }
 
-    /** Zero unless an earlier {@link #holderOf} has shown it. It never waits. */
+    /** Zero unless an earlier call has shown it. It never waits. */
     int knownGroupOf(int account) {
         return knownAccounts.entrySet().stream()
                 .filter(group -> group.getValue().stream().anyMatch(range -> range.contains(account)))
@@ -266,6 +268,7 @@ final class Backend {
     Undone undone() {
         List<OmsReply.Venue> groups =
                 venue.groups().stream().map(OmsClient::venue).toList();
+        groups.forEach(group -> knownAccounts.put(group.group(), group.accounts()));
         venuesGeneration = Generations.of(groups.get(0).lastReportId());
         if (venuesGeneration == 1) {
             return Undone.NOTHING;
