@@ -8,6 +8,7 @@ Found on real processes by a model that tested the back office under wrong clock
 
 **Fix.** If the record does not itself show that the time has passed, they ask order management for its date before they wait for the results. They wait up to 1.25 s for that date, and otherwise refuse.
 
-**Cost.** Until rules 8 have started, they refuse such a time too, since a leader of 0.7.0 does not know the call.
+**Not changed.** Until rules 8 have started the asker's clock still decides, since a leader of 0.7.0 does not know the call. The first fix refused then.
+A model that tested promotions found that this took recent books away for as long as a lost site's keeper held the rules back (salvage-2).
 
-**Test.** `SetTimeTest.aReadersFastClockGetsNoAnswerForATimeToCome`.
+**Tests.** `SetTimeTest.aReadersFastClockGetsNoAnswerForATimeToCome` and `AwaitedDateTest`.

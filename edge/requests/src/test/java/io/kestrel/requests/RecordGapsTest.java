@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.kestrel.protocol.Action;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.Request;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -363,6 +364,18 @@ final class RecordGapsTest {
         assertThatThrownBy(() -> bids(copy("a").catchUp(), venue.timeMs, false))
                 .isInstanceOf(NotRecordedException.class)
                 .hasMessageContaining("has gone back across");
+    }
+
+    @Test
+    void aBookOfEarlierRulesHasTheRowsThatWereDatedAheadInTheSameHour() {
+        venue = new TestVenue(1, 7);
+        venue.timeMs += 120_000;
+        rest(2);
+        venue.timeMs -= 120_000;
+        venue.command(1, new OmsCall.MarkDate(false));
+        Map<Long, BigInteger> book = bids(copy("a").catchUp(), ++venue.timeMs, false);
+
+        KnownBug.expectFailure("dial-6", "but was", () -> assertThat(book).isEqualTo(Map.of(50L, BigInteger.TWO)));
     }
 
     @Test

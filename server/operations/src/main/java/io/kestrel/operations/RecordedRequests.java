@@ -106,11 +106,18 @@ public record RecordedRequests(Cluster cluster, int omsGroup) {
 
     /** Returns once the group's date is past a time. It waits only for as long as a right clock can be ahead of that date. */
     public void awaitDate(long timeMs, Duration timeout) throws IOException {
-        OmsClient group = cluster.venue().groups().get(omsGroup - 1).within(timeout);
-        if (!Await.until(
-                Duration.ofMillis(GroupClock.FOLLOWED_MS), () -> group.date().timeMs() > timeMs)) {
+        awaitDate(cluster.venue().groups().get(omsGroup - 1).within(timeout), timeMs);
+    }
+
+    /** Until the upgrade from 0.7.0 is finished no leader can be asked, and the caller's own clock must do. */
+    static void awaitDate(OmsClient group, long timeMs) throws IOException {
+        OmsReply.Venue venue = group.venue();
+        if (venue.rulesVersion() >= OmsCall.GetDate.RULES
+                && !Await.until(
+                        Duration.ofMillis(GroupClock.FOLLOWED_MS),
+                        () -> group.date().timeMs() > timeMs)) {
             throw new IllegalArgumentException(Instant.ofEpochMilli(timeMs) + " is not yet past: the date of oms-"
-                    + omsGroup + " is " + Instant.ofEpochMilli(group.date().timeMs()));
+                    + venue.group() + " is " + Instant.ofEpochMilli(group.date().timeMs()));
         }
     }
 

@@ -11,6 +11,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.OmsClient;
 import io.kestrel.oms.OmsMachine;
 import io.kestrel.operations.Broadcast;
+import io.kestrel.operations.DiscardedOutput;
 import io.kestrel.operations.FakeLeader;
 import io.kestrel.operations.Venue;
 import io.kestrel.platform.Identity;
@@ -29,7 +30,6 @@ import io.kestrel.protocol.Streams;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.Writer;
 import io.kestrel.protocol.machine.Receipt;
-import io.kestrel.stream.Outbox;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -206,7 +206,7 @@ class NewcomersTest {
 
         Group(int number) throws IOException {
             this.number = number;
-            machine = new OmsMachine(number, stream -> new Sink());
+            machine = new OmsMachine(number, stream -> new DiscardedOutput());
             machine.startRules(OmsMachine.RULES_VERSION, 1);
             apply(new OmsChange.ListInstruments(List.of(new Instrument(1, "I1", "1", "1", 1))));
             client = connections.oms(serve(loop, () -> beforeCall.accept(calls.getAndIncrement())));
@@ -242,41 +242,6 @@ class NewcomersTest {
                     .endMessage();
             machine.onBlock(Streams.receipts(1, number), Block.of(Position.START, 1, receipts.view()), 1);
             return Writer.copyOf(query ? machine.onQuery(body) : machine.onCommand(body, 1));
-        }
-    }
-
-    private static final class Sink implements Outbox {
-        private final Writer out = new Writer();
-        private long lastId;
-
-        @Override
-        public Writer begin() {
-            return out.clear();
-        }
-
-        @Override
-        public void end() {
-            lastId++;
-        }
-
-        @Override
-        public void append(Block block) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public long lastId() {
-            return lastId;
-        }
-
-        @Override
-        public Position last() {
-            return new Position(lastId, 0);
-        }
-
-        @Override
-        public Position trimmed() {
-            return Position.START;
         }
     }
 }
