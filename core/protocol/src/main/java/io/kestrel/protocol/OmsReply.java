@@ -379,6 +379,7 @@ public sealed interface OmsReply {
      * @param isOrder whether its request was a new order or a replace
      * @param mayBeForgotten whether it is so old that an unknown ID may have been used
      * @param mayBeNumbered whether a numbered session or a broker may have used it. If its order is open, one has, and its fees are unknown
+     * @param mayBeFromTheFuture whether it may have been used under a date that was ahead, and forgotten. It can then be used again
      */
     @Tag(241)
     record SharedOrder(
@@ -388,7 +389,8 @@ public sealed interface OmsReply {
             List<ClosedOrder> closed,
             OrderFees fees,
             boolean mayBeForgotten,
-            @Since(8) boolean mayBeNumbered)
+            @Since(8) boolean mayBeNumbered,
+            @Since(8) boolean mayBeFromTheFuture)
             implements OmsReply {}
 
     /** Who did what. {@code error} is empty unless the change failed. */

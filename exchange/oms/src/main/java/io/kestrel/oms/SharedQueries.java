@@ -49,7 +49,8 @@ final class SharedQueries {
         if (numbered > 0) {
             OmsReply.Order found = orders.describe(slot, numbered);
             var answer = new SharedAnswer(SharedAnswer.Kind.DECIDED, Outcome.ACCEPTED, found.request(), false);
-            return new OmsReply.SharedOrder(answer, true, List.of(found), List.of(), new OrderFees(0, 0), false, true);
+            return new OmsReply.SharedOrder(
+                    answer, true, List.of(found), List.of(), new OrderFees(0, 0), false, true, false);
         }
         return new OmsReply.SharedOrder(
                 ids.answer(row, false),
@@ -59,7 +60,8 @@ final class SharedQueries {
                 ids.orders.fees(order),
                 get.name().id().timeMs() <= Math.max(state.shared.floorMs(slot), state.shared.recoveryFloorMs()),
                 numbered == NumberedOrders.TOO_MANY
-                        || (unused && state.numbered.mayHaveHad(slot, get.name().id())));
+                        || (unused && state.numbered.mayHaveHad(slot, get.name().id())),
+                get.name().id().timeMs() <= state.shared.loweredFromMs(slot));
     }
 
     private int rowOf(RequestName name) {

@@ -42,8 +42,16 @@ record OrderLookup(Backend backend, OmsClient holder, RequestName name, ObjectNo
         } else if (answer.kind() == SharedAnswer.Kind.CANCELLED && !known.mayBeNumbered()) {
             return neverEntered("cancelled", "requested");
         } else if (answer.kind() == SharedAnswer.Kind.UNKNOWN && known.mayBeForgotten()) {
-            return search(after, known.mayBeNumbered());
-        } else if (known.mayBeNumbered()) {
+            return describe(search(after), known.mayBeNumbered());
+        } else if (answer.kind() == SharedAnswer.Kind.UNKNOWN && known.mayBeFromTheFuture()) {
+            OrderSearch.Finding found = search(after);
+            // The ID can still be used, and may just have been. So an order without an end need not be one that was
+            // undone.
+            if (!(found instanceof OrderSearch.Absent || found instanceof OrderSearch.Undone)) {
+                return describe(found, known.mayBeNumbered());
+            }
+        }
+        if (known.mayBeNumbered()) {
             throw untracked().as("not_kept", false);
         } else if (answer.kind() == SharedAnswer.Kind.UNKNOWN) {
             throw absent().as("not_found", false);
@@ -53,11 +61,14 @@ record OrderLookup(Backend backend, OmsClient holder, RequestName name, ObjectNo
         throw noOrder(answer.code(), answer.isFinal());
     }
 
-    private ObjectNode search(Point after, boolean mayBeNumbered) {
-        OrderSearch.Finding found = backend.readRecord(
+    private OrderSearch.Finding search(Point after) {
+        return backend.readRecord(
                 holder,
                 Math.max(1, name.id().timeMs()),
                 (record, venue) -> new OrderSearch(record, name, venue.lostResults()).find(after));
+    }
+
+    private ObjectNode describe(OrderSearch.Finding found, boolean mayBeNumbered) {
         if (found instanceof OrderSearch.Closed closed) {
             return closed(closed.request(), closed.order(), closed.fees());
         } else if (found instanceof OrderSearch.Refused refused) {

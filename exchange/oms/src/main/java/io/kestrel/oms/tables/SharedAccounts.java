@@ -1,5 +1,6 @@
 package io.kestrel.oms.tables;
 
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.shared.RequestId;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
@@ -20,7 +21,14 @@ public final class SharedAccounts {
     /** The floor that the latest restore or forced admission has set for every account. */
     private final LongArray recoveryFloorMs;
 
-    SharedAccounts(Memory sinceRules7) {
+    /** By slot: the highest floor that an operator has lowered. */
+    private final LongArray loweredFromMs;
+
+    private final VenueTable venue;
+
+    SharedAccounts(Memory sinceRules7, Memory sinceRules8, VenueTable venue) {
+        this.venue = venue;
+        loweredFromMs = sinceRules8.array(0);
         bySlot = sinceRules7.array(0);
         recoveryFloorMs = sinceRules7.array(1);
     }
@@ -49,8 +57,17 @@ public final class SharedAccounts {
     /** Only a date that has been set back leaves a floor beyond what a recovery would set now. */
     public void forgetFuture(int slot, long timeMs) {
         if (floorMs(slot) > timeMs + RequestId.MOST_AHEAD_MS) {
+            if (venue.has(Feature.KEEPING_FUTURE_IDS)) {
+                loweredFromMs.grow(slot + 1);
+                loweredFromMs.set(slot, Math.max(loweredFromMs(slot), floorMs(slot)));
+            }
             bySlot.set(slot * WORDS + FLOOR_MS, timeMs);
         }
+    }
+
+    /** IDs through this date may have been used and forgotten, although they are above the floor. */
+    public long loweredFromMs(int slot) {
+        return slot < loweredFromMs.length() ? loweredFromMs.get(slot) : 0;
     }
 
     public long recoveryFloorMs() {
