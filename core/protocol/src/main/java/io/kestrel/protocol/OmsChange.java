@@ -30,6 +30,9 @@ public sealed interface OmsChange {
         /** In the cause of a refusal for want of room, after which the transfer can be sent under a new key. */
         public static final String OVERLOADED = "the venue is overloaded";
 
+        /** In the cause of the only refusals that leave its key free, so that it may yet be paid. */
+        public static final String SEND_AGAIN = "send the same transfer";
+
         public Transfer(String key, List<Movement> movements) {
             this(key, movements, DatedKey.timeMs(key));
         }

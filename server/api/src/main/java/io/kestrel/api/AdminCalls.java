@@ -170,7 +170,15 @@ final class AdminCalls {
         var movement = new OmsChange.Movement(account, asset.id(), Catalogue.units(asset, fields.text("amount")));
         var transfer = new OmsChange.Transfer(fields.text("id"), List.of(movement));
         backend.get().holderOf(account);
-        return answer(account).put("repeated", venue.transfer(transfer).repeated());
+        try {
+            return answer(account).put("repeated", venue.transfer(transfer).repeated());
+        } catch (OmsClient.Refused e) {
+            throw refusalOfTransfer(e);
+        }
+    }
+
+    static Refusal refusalOfTransfer(OmsClient.Refused cause) {
+        return refusal(cause, !String.valueOf(cause.getMessage()).contains(OmsChange.Transfer.SEND_AGAIN));
     }
 
     private static Identity keyIn(CallFields fields) {

@@ -1,5 +1,6 @@
 package io.kestrel.oms.tables;
 
+import io.kestrel.protocol.OmsChange.Transfer;
 import io.kestrel.protocol.Addressees;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
@@ -54,12 +55,12 @@ public final class PeerGroups {
     public void requireAllOthers(int own, List<Integer> clearedBy) {
         RefusedException.refuseIf(
                 isAwaited(),
-                "this group has just been upgraded, and has yet to learn of the others; send the same transfer again, under the same key");
+                "this group has just been upgraded, and has yet to learn of the others; " + Transfer.SEND_AGAIN + " again, under the same key");
         for (int other : others(own).toArray()) {
             if (!clearedBy.contains(other)) {
                 throw new RefusedException(
                         "oms-" + other + " has not cleared this key, and a key is paid once in the whole "
-                                + "venue; send the same transfer with this release's deposit or withdraw, Venue.transfer or "
+                                + "venue; " + Transfer.SEND_AGAIN + " with this release's deposit or withdraw, Venue.transfer or "
                                 + "OmsClient.transfer, given every order-management group");
             }
         }
