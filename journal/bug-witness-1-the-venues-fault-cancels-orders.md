@@ -29,6 +29,9 @@ We first put the logins ahead of the departures in that call. A trader that had 
 | Stop all leases during a hold | Not built. A dead gateway's orders must go after 5 s if their traders do not return |
 | Exempt a WebSocket Close or a FIX Logout from the grace period | Dropped. Libraries send those when they time out, too |
 
+**What is left** (parley-3, found by a model that tested this fix). A gateway that alone is cut off sends its traders away after 3 s, and its lease ends 2 s later. Order management cannot tell it from a dead one, whose orders must go after 5 s.
+Sending traders away sooner would do so in every slow failover. We changed nothing, and the manual now says it.
+
 **Cost.** A trader that really leaves within 2 s of a gateway's silence, or before its logon is answered, has its orders cancelled 5 s later than before. One that was sent away and never returns keeps them for as long as requests are held back.
 A grace period may last up to 0.6 s longer than 5 s, since it ends at a confirmation. Nothing is added to an order's path, apart from one store for each FIX message.
 

@@ -206,6 +206,13 @@ public final class Report {
     @Wire(at = 11, in = "LOGGED_IN")
     public long lastReport;
 
+    /** That of the login, from the eighth rules on. Two connections may give the same token, but not through one gateway loop. */
+    @Wire(
+            at = 32,
+            in = {"LOGGED_IN", "LOGIN_REFUSED"},
+            presence = ADDED)
+    public long gateway;
+
     /** The session did not ask for cancel-on-disconnect, but its end cancels the orders of one that did. From the sixth rules on. */
     @Head(bit = 4, in = "LOGGED_IN")
     public boolean inheritsProtection;

@@ -160,6 +160,12 @@ public final class Submission {
         batch.endMessage();
     }
 
+    /** The same, unless the session is another gateway's. Only the eighth rules look at that. */
+    public static void disconnect(Writer batch, int account, long token, long gateway) {
+        begin(batch, Kind.DISCONNECT).varint(account).varint(token).varint(gateway);
+        batch.endMessage();
+    }
+
     /** Says that the gateway lives. */
     public static void lease(Writer batch, long gateway) {
         begin(batch, Kind.LEASE).varint(gateway);
@@ -272,6 +278,7 @@ public final class Submission {
             case DISCONNECT -> {
                 account = in.count();
                 token = in.varint();
+                gateway = in.remaining() > 0 ? in.varint() : 0;
             }
             case LEASE -> gateway = in.varint();
             case SHED -> shedBytes = in.count();

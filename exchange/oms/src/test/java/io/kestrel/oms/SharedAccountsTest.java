@@ -235,6 +235,21 @@ class SharedAccountsTest {
     }
 
     @Test
+    void aNumberedOrderFromAFastClockIsNotEnteredAgainWhenItsDateHasCome() {
+        SharedRequest order = placeByNumber(1, 12_000);
+        pass(9_000);
+
+        assertThat(phone.send(order).code()).isEqualTo("too_old");
+    }
+
+    @Test
+    void aNumberedOrdersIdFromTheFarFutureLocksNobodyOut() {
+        SharedRequest order = placeByNumber(1, 1_000_000_000);
+
+        assertThat(phone.send(phone.cancel(order.id())).code()).isEqualTo("pending");
+    }
+
+    @Test
     void aNumberedOrderBehindTooManyOthersIsNotCalledClosed() {
         SharedRequest last = placeByNumber(NumberedOrders.MOST_READ);
 
@@ -245,9 +260,13 @@ class SharedAccountsTest {
 
     /** Returns the last of them, as a shared request. */
     private SharedRequest placeByNumber(int orders) {
+        return placeByNumber(orders, 0);
+    }
+
+    private SharedRequest placeByNumber(int orders, long aheadMs) {
         oms.apply(new OmsChange.SetShared(1, false, false));
         numbered.logIn(Submission.TAKE_OVER);
-        SharedRequest last = phone.buy(10, 1);
+        SharedRequest last = phone.request(Requests.buy(0, 0, 10, 1), RequestId.NONE, aheadMs);
         for (int left = orders; left > 0; left--) {
             Request named = numbered.order(1, true, 10, 1);
             named.clientOrderId = left > 1 ? "" : last.id().toString().toUpperCase(Locale.ROOT);

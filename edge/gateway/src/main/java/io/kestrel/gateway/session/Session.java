@@ -477,7 +477,7 @@ public final class Session extends BaseSession {
         switch (report.kind) {
             case LOGGED_IN -> onLoggedIn(report, reader.id());
             case LOGIN_REFUSED, SESSION_ENDED -> {
-                if (report.token == logon.token() && !isAboutAnotherKey(report)) {
+                if (isAboutOwnLogin(report)) {
                     heldByBroker = report.heldByBroker;
                     end(report.outcome);
                 }
@@ -504,11 +504,11 @@ public final class Session extends BaseSession {
         }
     }
 
-    /** A revoked key may try the token of a live session. The end of this session's own key comes as a {@code SESSION_ENDED}. */
-    private boolean isAboutAnotherKey(Report report) {
-        return delivery != null
-                && report.kind == Report.Kind.LOGIN_REFUSED
-                && (report.outcome == Outcome.REVOKED_KEY || report.outcome == Submission.RETIRED_SECRET);
+    /** Another connection may have given the same token, even with another key. */
+    private boolean isAboutOwnLogin(Report report) {
+        return report.token == logon.token()
+                && (report.gateway == 0
+                        || report.gateway == requireNonNull(group).leaseId());
     }
 
     void onMarket(ReportReader reader) {
@@ -518,7 +518,7 @@ public final class Session extends BaseSession {
     }
 
     private void onLoggedIn(Report report, long streamId) {
-        if (report.token != logon.token()) {
+        if (!isAboutOwnLogin(report)) {
             // A session that is still waiting has its own login later in the log.
             if (delivery != null) {
                 end(Outcome.FENCED);

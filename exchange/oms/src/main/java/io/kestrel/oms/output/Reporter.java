@@ -18,6 +18,7 @@ import io.kestrel.oms.tables.VenueTable;
 import io.kestrel.protocol.AccountRange;
 import io.kestrel.protocol.Bust;
 import io.kestrel.protocol.CancelReason;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.protocol.Postings;
@@ -269,7 +270,9 @@ public final class Reporter {
         other.token = accounts.detail(slot, Accounts.TOKEN);
         other.lastReport = accounts.get(slot, Accounts.LAST_REPORT);
         other.inheritsProtection = venue.hasRules6() && accounts.extra(slot, Accounts.PROTECTED_THROUGH) != 0;
+        other.gateway = named(accounts.detail(slot, Accounts.GATEWAY));
         sendToSession(Kind.LOGGED_IN, accounts.view(slot));
+        other.gateway = 0;
     }
 
     /** See {@link Submission#brokerLogin}. The last report stands for the epoch of the broker's cursor. */
@@ -287,10 +290,16 @@ public final class Reporter {
         sendToSession(Kind.MISNUMBERED, accountId, 0, 0);
     }
 
-    public void refuseForBroker(int accountId, long token) {
-        other.heldByBroker = venue.hasRules6();
-        shutOut(Kind.LOGIN_REFUSED, accountId, token, Outcome.FENCED);
+    public void refuseLogin(Submission login, Outcome cause, boolean heldByBroker) {
+        other.heldByBroker = heldByBroker && venue.hasRules6();
+        other.gateway = named(login.gateway);
+        shutOut(Kind.LOGIN_REFUSED, login.account, login.token, cause);
         other.heldByBroker = false;
+        other.gateway = 0;
+    }
+
+    private long named(long gateway) {
+        return venue.has(Feature.NAMING_GATEWAYS_OF_LOGINS) ? gateway : 0;
     }
 
     /** Refuses a login, or ends the session that it started. */

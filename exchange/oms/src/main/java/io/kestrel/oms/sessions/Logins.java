@@ -88,7 +88,7 @@ public final class Logins {
         if (item.kind == Submission.Kind.LOGIN) {
             onLogin(item);
         } else if (item.kind == Submission.Kind.DISCONNECT) {
-            onDisconnect(item.account, item.token);
+            onDisconnect(item.account, item.token, item.gateway);
         } else if (item.kind == Submission.Kind.LEASE) {
             leases.renew(item.gateway);
         } else if (state.venue.hasRules5()) {
@@ -107,7 +107,7 @@ public final class Logins {
         }
         for (OmsCall.Departure departure : tick.departures()) {
             if (accounts.has(accounts.slot(departure.account()), Accounts.CANCEL_ON_DISCONNECT)) {
-                onDisconnect(departure.account(), departure.token());
+                onDisconnect(departure.account(), departure.token(), tick.gateway());
             }
         }
         if (state.venue.has(Feature.RETURNING_PAST_BATCHES)) {
@@ -145,12 +145,8 @@ public final class Logins {
 
     private void onLogin(Submission login) {
         Outcome outcome = judge(login);
-        if (outcome == Outcome.FENCED && brokers.hold(login.account)) {
-            reporter.refuseForBroker(login.account, login.token);
-            return;
-        }
         if (outcome != Outcome.ACCEPTED) {
-            reporter.shutOut(Kind.LOGIN_REFUSED, login.account, login.token, outcome);
+            reporter.refuseLogin(login, outcome, outcome == Outcome.FENCED && brokers.hold(login.account));
             return;
         }
         int slot = accounts.open(login.account);
@@ -390,9 +386,13 @@ public final class Logins {
         return oldest != Pool.NONE && state.orders.request(state.orders.view(oldest)) <= through ? through : 0;
     }
 
-    private void onDisconnect(int accountId, long token) {
+    /** A connection whose login was refused may have had the token of a live session. {@code gateway} is zero if it was not named. */
+    private void onDisconnect(int accountId, long token, long gateway) {
         int slot = accounts.slot(accountId);
-        if (isLive(slot, token)) {
+        boolean isAnothers = gateway != 0
+                && gateway != accounts.detail(slot, Accounts.GATEWAY)
+                && state.venue.has(Feature.NAMING_GATEWAYS_OF_LOGINS);
+        if (isLive(slot, token) && !isAnothers) {
             end(slot);
         }
     }

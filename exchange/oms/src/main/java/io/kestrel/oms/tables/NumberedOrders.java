@@ -30,8 +30,9 @@ public final class NumberedOrders {
 
     /** A numbered request has given an order an ID of this date. */
     public void onId(int slot, long request, long idMs, long timeMs) {
-        // One that is dated years ahead must not lock the account out.
-        long floorMs = Math.min(idMs, timeMs + RequestId.MOST_AHEAD_MS);
+        // A numbered trader's clock may be far ahead, but an ID that is dated years ahead must not lock the account
+        // out.
+        long floorMs = idMs - timeMs <= RequestId.MOST_AGE_MS ? idMs : 0;
         state.shared.raiseFloor(slot, floorMs);
         bySlot.grow((slot + 1) * WORDS);
         bySlot.set(slot * WORDS + LAST_REQUEST, Math.max(request, get(slot, LAST_REQUEST)));

@@ -1,7 +1,7 @@
 package io.kestrel.oms.tables;
 
-import io.kestrel.protocol.OmsChange.Transfer;
 import io.kestrel.protocol.Addressees;
+import io.kestrel.protocol.OmsChange.Transfer;
 import io.kestrel.state.LongArray;
 import io.kestrel.state.Memory;
 import java.util.List;
@@ -55,12 +55,14 @@ public final class PeerGroups {
     public void requireAllOthers(int own, List<Integer> clearedBy) {
         RefusedException.refuseIf(
                 isAwaited(),
-                "this group has just been upgraded, and has yet to learn of the others; " + Transfer.SEND_AGAIN + " again, under the same key");
+                "this group has just been upgraded, and has yet to learn of the others; " + Transfer.SEND_AGAIN
+                        + " again, under the same key");
         for (int other : others(own).toArray()) {
             if (!clearedBy.contains(other)) {
                 throw new RefusedException(
                         "oms-" + other + " has not cleared this key, and a key is paid once in the whole "
-                                + "venue; " + Transfer.SEND_AGAIN + " with this release's deposit or withdraw, Venue.transfer or "
+                                + "venue; " + Transfer.SEND_AGAIN
+                                + " with this release's deposit or withdraw, Venue.transfer or "
                                 + "OmsClient.transfer, given every order-management group");
             }
         }

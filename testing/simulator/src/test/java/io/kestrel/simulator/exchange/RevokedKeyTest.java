@@ -12,8 +12,12 @@ import io.kestrel.protocol.CloseCause;
 import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TraderMessage;
+import io.kestrel.protocol.Writer;
 import io.kestrel.simulator.exchange.TradingFloor.Raw;
+import io.kestrel.simulator.world.SimHost;
 import io.kestrel.simulator.world.World;
 import java.util.List;
 import java.util.stream.Stream;
@@ -58,16 +62,52 @@ class RevokedKeyTest {
     }
 
     @Test
-    void itsRefusalDoesNotEndASuccessorThatHasTheSameToken() {
+    void itsLogonDoesNotEndASuccessorThatHasTheSameToken() {
         floor.change(1, new OmsChange.Revoke(keyOf(Scope.TRADE, 1).identity()));
         Raw successor = logOn(keyOf(Scope.TRADE, 2));
+        order(successor, 1);
 
         Raw revoked = floor.connect(keyOf(Scope.TRADE, 1), OTHER);
         revoked.send(logon(Scope.TRADE, 1));
-        floor.world.runFor(World.SECONDS);
+        floor.world.runFor(7 * World.SECONDS);
+        order(successor, 2);
 
         assertThat(revoked.messages).singleElement().extracting("cause").isEqualTo(CloseCause.REVOKED_KEY);
         assertThat(successor.messages).singleElement().isInstanceOf(TraderMessage.LoggedOn.class);
+        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(2);
+    }
+
+    /** Its own login is still on its way when its gateway reads the answer to the successor's. */
+    @Test
+    void itDoesNotTakeTheAnswerToASuccessorsLogonForItsOwn() {
+        floor.change(1, new OmsChange.Revoke(keyOf(Scope.TRADE, 1).identity()));
+        floor.logOn(FIRST_ACCOUNT + 1, TradingFloor.WATCHED);
+        logOn(keyOf(Scope.WATCH, 1));
+        Raw revoked = floor.connect(keyOf(Scope.TRADE, 1));
+        Raw successor = floor.connect(keyOf(Scope.TRADE, 2), OTHER);
+        floor.world.network().delay(floor.gatewayHost, leader(), 200 * World.MILLIS);
+
+        revoked.send(logon(Scope.TRADE, 1));
+        floor.world.runFor(50 * World.MILLIS);
+        successor.send(logon(Scope.TRADE, 1));
+        floor.world.runFor(2 * World.SECONDS);
+
+        assertThat(revoked.messages).singleElement().extracting("cause").isEqualTo(CloseCause.REVOKED_KEY);
+        assertThat(successor.messages).singleElement().isInstanceOf(TraderMessage.LoggedOn.class);
+    }
+
+    private SimHost leader() {
+        return floor.exchange.awaitLeader(floor.exchange.group("oms-1")).host();
+    }
+
+    private void order(Raw raw, long number) {
+        Request order = TradingFloor.request(true, TimeInForce.GTC);
+        order.account = FIRST_ACCOUNT;
+        order.number = number;
+        Writer frame = new Writer().u8(TraderMessage.REQUESTS);
+        order.write(frame);
+        raw.link().send(frame.view());
+        floor.world.runFor(100 * World.MILLIS);
     }
 
     private OmsReply askForBalances(Raw raw) {

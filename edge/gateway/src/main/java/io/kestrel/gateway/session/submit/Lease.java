@@ -79,7 +79,7 @@ public final class Lease {
 
     /** It never goes as a call, and so stays behind the login of a trader that has returned. */
     public void logOutInTurn(int account, long token) {
-        Submission.disconnect(submitter.control(), account, token);
+        Submission.disconnect(submitter.control(), account, token, id);
         holders.remove(new Holder(account, token));
     }
 
