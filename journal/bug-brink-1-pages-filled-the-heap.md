@@ -22,6 +22,8 @@ A replica whose heap cannot hold three pages for each stream, and six more, does
 
 **Cost.** On a small heap more pages are written to disk before they are trimmed. With the default heap, order management's rings shrink only beyond five matching groups.
 
-**Left.** Streams of `publish` keys make the bus's other rings smaller, but are not in the least heap. Each may take 6 MiB, and a bus allows 64.
+**Streams of `publish` keys** come and go, so no check at a start can count them. A bus allows 64, which could take 384 MiB. Their pages are now so small that all fit an eighth of the heap: 341 KiB with the default heap, so they have three times as many files.
+
+**Left.** Only replicas were run at a small heap under load, and not with a stalled disk or slow readers on real processes.
 
 **Tests.** `PageMemoryTest` and `LayoutTest.everyHeapHoldsItsNodesStreamsAndASmallerOneIsRefused`.

@@ -48,6 +48,19 @@ class PageMemoryTest {
     }
 
     @Test
+    void soDoesItForEveryStreamThatPublishersMayMake() {
+        Buffers buffers = start();
+        host.disk().setStuck(true);
+
+        for (int stream = 0; stream < 64 && !buffers.isAheadOfDisk(); stream++) {
+            appendPage(buffers.lean("news-" + stream));
+        }
+
+        assertThat(buffers.all().stream().mapToLong(MessageBuffer::heldBytes).sum())
+                .isLessThanOrEqualTo((long) MOST_PAGES * PAGE_BYTES);
+    }
+
+    @Test
     void slowReadersKeepFewPagesAndStillReadEverything() {
         MessageBuffer buffer = start().named("trades-1");
         IntStream.range(0, PAGES).forEach(page -> appendPage(buffer));

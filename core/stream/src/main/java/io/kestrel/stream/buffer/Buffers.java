@@ -53,7 +53,8 @@ public final class Buffers {
     private MessageBuffer named(String stream, boolean lean) {
         MessageBuffer buffer = byName.get(stream);
         if (buffer == null) {
-            buffer = new MessageBuffer(stream, files, platform::log, memory.pageBytes(), loaded);
+            int pageBytes = lean ? memory.leanPageBytes() : memory.pageBytes();
+            buffer = new MessageBuffer(stream, files, platform::log, pageBytes, loaded);
             byName.put(stream, buffer);
             if (!lean) {
                 withRings.add(buffer);
@@ -64,7 +65,7 @@ public final class Buffers {
     }
 
     private void shareMemory() {
-        PageMemory.Shares shares = memory.sharesOf(withRings.size(), byName.size() - withRings.size());
+        PageMemory.Shares shares = memory.sharesOf(withRings.size());
         withRings.forEach(buffer -> buffer.setShares(shares));
         mostUnwrittenPages = shares.unwritten();
         loaded.setMostPages(shares.loaded());

@@ -17,6 +17,9 @@ public record PageMemory(int pageBytes, long ringBytes, long heapBytes) {
     private static final int LEAST_LOADED_PAGES = 4;
     private static final int MOST_WAITING_PAGES = 64;
 
+    /** As many as a bus lets its {@code publish} keys write. */
+    private static final int MOST_LEAN_STREAMS = 64;
+
     /** So little is no danger to any heap, however small the pages are. */
     private static final long HARMLESS_BYTES = 1 << 20;
 
@@ -31,9 +34,13 @@ public record PageMemory(int pageBytes, long ringBytes, long heapBytes) {
         return LEAST_PAGES_A_STREAM * streams + LEAST_UNWRITTEN_PAGES + LEAST_LOADED_PAGES;
     }
 
-    /** A lean stream has only the least, whatever the shares are. */
-    Shares sharesOf(int streams, int leanStreams) {
-        long left = Math.max(0, heapBytes / 2 / HEAP_BYTES_A_BYTE / pageBytes - leastPages(streams + leanStreams));
+    /** Lean streams have only the least pages, and no shares. Those are so small that all of them fit a further eighth of the heap. */
+    int leanPageBytes() {
+        return (int) Math.min(pageBytes, heapBytes / 8 / HEAP_BYTES_A_BYTE / LEAST_PAGES_A_STREAM / MOST_LEAN_STREAMS);
+    }
+
+    Shares sharesOf(int streams) {
+        long left = Math.max(0, heapBytes / 2 / HEAP_BYTES_A_BYTE / pageBytes - leastPages(streams));
         long unwritten = Math.min(MOST_WAITING_PAGES - LEAST_UNWRITTEN_PAGES, left / 4);
         long loaded = Math.min(MOST_WAITING_PAGES - LEAST_LOADED_PAGES, left / 8);
         long each = (left - unwritten - loaded) / Math.max(1, streams);
