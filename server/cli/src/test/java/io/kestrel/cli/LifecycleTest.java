@@ -71,6 +71,7 @@ class LifecycleTest {
                     status -> status.stream("results-1")
                             .filter(stream -> !stream.stuck().isEmpty())
                             .isPresent());
+            local.ok("add-instrument --instrument 77 --symbol LATE");
 
             JsonNode status = statusJson(local);
             assertThat(named(status.get("nodes"), "bus-1-a").get("role").asText())

@@ -123,7 +123,11 @@ public final class ListingCommands {
             Venue venue = cluster.venue();
             int group = matchingGroup == null ? venue.usualMatchingGroup(id) : matchingGroup;
             // Results that no consumer is registered for could be trimmed before they release any funds.
-            Setup.registerConsumers(cluster);
+            // That was seen to for the group's first instrument, so a later one needs no bus.
+            if (venue.instruments().stream()
+                    .noneMatch(listing -> listing.instrument().matchingGroup() == group)) {
+                Setup.registerConsumers(cluster);
+            }
             venue.list(new Instrument(id, symbol, tick, lot, group, baseAsset, quote), closed);
             System.out.println("instrument " + id + " is listed on matching-" + group);
         }
