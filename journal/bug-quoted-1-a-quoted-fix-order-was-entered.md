@@ -47,3 +47,15 @@ The framer still stops waiting for a BodyLength that is too high, once the field
 **Cost.** A garbled order takes one more round trip, and the messages behind it are resent. An order such as `5001=7|5002=ab|59=3|`, where that fit is chance, is now rejected.
 
 **Tests.** `ExactOrdersTest`, with 600 seeded cases of data, damage and splits. It replaces `FixFramerTest.aGarbledMessageWithADataField...`, which demanded the close: it demands that the quoted order is never entered, and also that the real one is.
+
+## What a model that tested this fix found
+
+All three were shown on real processes, and each has a case in `ExactOrdersTest` that failed before.
+
+| Find | What happened | Fix |
+| --- | --- | --- |
+| parley-5 | A BodyLength that was too low ended at a quoted trailer with the right sum. The outer order was rejected, and the quoted one entered | A standard data field that reaches beyond its message raises the TestRequest too |
+| parley-6, new | If the answer was garbled too, the session was deaf until it timed out | The question is asked again at the next message behind further garbled bytes. So a garbled order can bring it twice |
+| parley-7, new | `8014=89` in a Logon was taken for the length of the next field | The venue's own fields are neither lengths nor data |
+
+**Left.** parley-5 with a firm's own data field. It takes an engine that miscounts BodyLength and a text whose author has foreseen the sum, and those bytes are exactly two well-formed messages.

@@ -18,8 +18,8 @@ const ERRORS_BY_STATUS = {
 };
 const STATUSES = { pending: 'open', open: 'open', filled: 'closed', cancelled: 'canceled', refused: 'rejected' };
 const TIFS = { GTC: 'gtc', IOC: 'ioc', FOK: 'fok', PO: 'post' };
-/** By path, a field that the API's answer always has. */
-const ANSWER_FIELDS = { instruments: 'instruments', book: 'bids', balances: 'balances', order: 'status', orders: 'orders' };
+/** By path, a field that the API's answer always has. A call that names an ID gets that back. */
+const ANSWER_FIELDS = { instruments: 'instruments', book: 'bids', balances: 'balances', orders: 'orders' };
 /** Parameters that CCXT itself uses. */
 const RETRY_PARAMS = ['maxRetriesOnFailure', 'maxRetriesOnFailureDelay'];
 
@@ -67,7 +67,7 @@ export default class Kestrel extends ccxt.Exchange {
     const { pathname, searchParams } = new URL(url);
     const isPost = method === 'POST';
     const id = isPost ? JSON.parse(requestBody).client_order_id : searchParams.get('client_order_id');
-    const field = isPost ? id && 'client_order_id' : ANSWER_FIELDS[pathname.split('/').at(-1)];
+    const field = id ? 'client_order_id' : !isPost && ANSWER_FIELDS[pathname.split('/').at(-1)];
     const isApis = answer instanceof Object
       && (status === 200 ? !field || field in answer : typeof answer.final === 'boolean' && 'code' in answer);
     if (!isApis || (id && answer.client_order_id && answer.client_order_id.toLowerCase() !== id.toLowerCase())) {

@@ -156,7 +156,8 @@ class CallsTest(unittest.TestCase):
     def test_a_lookup_follows_a_search(self) -> None:
         order = new_id()
         found = {"client_order_id": str(order), "status": "filled", "filled": "2.50"}
-        url, calls = self.serve((200, {**found, "status": "searching", "next": "17"}), (200, found))
+        searching = {"client_order_id": str(order), "status": "searching", "next": "17"}
+        url, calls = self.serve((200, searching), (200, found))
 
         self.assertEqual(Trader(url, "key").order(order).filled, Decimal("2.50"))
         self.assertEqual(calls[1], f"/v1/order?client_order_id={order}&after=17")

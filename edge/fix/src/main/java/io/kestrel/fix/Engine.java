@@ -96,7 +96,7 @@ final class Engine {
     private long receivedMs;
     private long beatMs;
     private final Waits waits = new Waits();
-    private final GarbledBytes garbled = new GarbledBytes();
+    private final GarbledBytes garbled = new GarbledBytes(this::sendTestRequest);
 
     /** Since when the message that is being received has waited. */
     private long waitingSinceMs;
@@ -175,7 +175,8 @@ final class Engine {
         waitingSinceMs = waits.sinceMs(text.length(), clock.steadyMsAt(arrivedNs), receivedMs);
         try {
             if (FixFramer.isGarbled(text) || !Parser.hasChecksum(text)) {
-                skip(FixFramer.bytesOf(text));
+                // FIX has them ignored. The next message shows the gap, which is resent.
+                garbled.skip(FixFramer.bytesOf(text));
                 return;
             }
             if (!garbled.lets(text) || (calm && orders != null && takeIfUsual(text, orders))) {
@@ -200,18 +201,12 @@ final class Engine {
                 timed().next(message);
                 settle();
             }
+            if (message.getException() != null && Fields.endsInData(text)) {
+                garbled.doubtWhatFollows();
+            }
         } catch (Exception e) {
             throw new MalformedException(
                     "the FIX engine cannot take a message: " + e.getClass().getSimpleName());
-        }
-    }
-
-    /** FIX has garbled bytes ignored. The next message shows the gap, and is resent. */
-    private void skip(String bytes) {
-        String question = garbled.skip(bytes);
-        if (!question.isEmpty()) {
-            timed().generateTestRequest(question);
-            settle();
         }
     }
 
@@ -335,7 +330,11 @@ final class Engine {
     /** Its ID is the prefix and the number, which must be higher than any before. */
     void sendTestRequest(String prefix, long number) {
         waits.onQuestion(number, clock.steadyMs());
-        timed().generateTestRequest(prefix + number);
+        sendTestRequest(prefix + number);
+    }
+
+    private void sendTestRequest(String id) {
+        timed().generateTestRequest(id);
         settle();
     }
 

@@ -31,6 +31,7 @@ final class Fields {
     private int lengthTag = NO_NUMBER;
     private int length;
     private boolean hasOverrun;
+    private boolean endsInData;
     private @Nullable FieldException fault;
 
     private Fields(String text, int bodyEnd) {
@@ -64,6 +65,17 @@ final class Fields {
         return "";
     }
 
+    /** Whether a standard data field goes on beyond the message's end, by its length. */
+    static boolean endsInData(String message) {
+        Fields fields = of(message);
+        while (fields.next()) {
+            if (fields.endsInData) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** {@link #NO_NUMBER} unless it is a few digits. */
     static int number(String text, int start, int end) {
         int number = end > start && end - start <= MOST_DIGITS ? 0 : NO_NUMBER;
@@ -86,7 +98,7 @@ final class Fields {
         if (separator < 0) {
             return false;
         }
-        int firmsLength = tag >= FIRST_USER_TAG ? number(text, start, end) : NO_NUMBER;
+        int firmsLength = isFirms(tag) ? number(text, start, end) : NO_NUMBER;
         int equals = at;
         while (equals < separator && text.charAt(equals) != '=') {
             equals++;
@@ -101,7 +113,7 @@ final class Fields {
         } else if (tag == SignatureLength.FIELD || (Dictionary.isData(tag + 1) && tag + 1 != Signature.FIELD)) {
             lengthTag = tag;
             length = number(text, start, end);
-        } else if (tag >= FIRST_USER_TAG && firmsLength > end - start && firmsLength < FixFramer.MAX_BODY_BYTES) {
+        } else if (isFirms(tag) && firmsLength > end - start && firmsLength < FixFramer.MAX_BODY_BYTES) {
             readFirmsData(firmsLength);
         }
         return true;
@@ -142,6 +154,7 @@ final class Fields {
         } else if (endsAfter(length)) {
             end = start + length;
         } else {
+            endsInData |= start + length >= text.length();
             fail(SessionRejectReason.VALUE_IS_INCORRECT, "it is not the length of field " + tag, needed);
         }
         lengthTag = NO_NUMBER;
@@ -163,12 +176,15 @@ final class Fields {
 
     private boolean areIgnored(int from, int through) {
         for (int at = from; at <= through; at = text.indexOf(END, at) + 1) {
-            int other = tag(text, at, text.indexOf('=', at));
-            if (other < FIRST_USER_TAG || Dictionary.isVenues(other)) {
+            if (!isFirms(tag(text, at, text.indexOf('=', at)))) {
                 return false;
             }
         }
         return true;
+    }
+
+    private static boolean isFirms(int tag) {
+        return tag >= FIRST_USER_TAG && !Dictionary.isVenues(tag);
     }
 
     private boolean endsAfter(int bytes) {

@@ -2,6 +2,7 @@ package io.kestrel.fix;
 
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import quickfix.field.MsgType;
 import quickfix.field.TestReqID;
 
@@ -17,14 +18,24 @@ final class GarbledBytes {
 
     private static final int MOST_TAG_CHARS = 4;
 
+    private final Consumer<String> testRequests;
+
     /** A read can end anywhere. */
     private final StringBuilder tag = new StringBuilder();
 
     private boolean inValue;
     private String question = "";
 
-    /** Returns the TestReqID that must now be sent, or empty. */
-    String skip(String bytes) {
+    /** Those since the question was last asked may have been its answer. */
+    private boolean hasSkipped;
+
+    /** {@code testRequests} sends one with the ID that it is given. */
+    GarbledBytes(Consumer<String> testRequests) {
+        this.testRequests = testRequests;
+    }
+
+    void skip(String bytes) {
+        hasSkipped = true;
         for (int at = 0; at < bytes.length() && question.isEmpty(); at++) {
             char next = bytes.charAt(at);
             if (next == Fields.END) {
@@ -32,25 +43,37 @@ final class GarbledBytes {
             } else if (next == '=' && !inValue) {
                 inValue = true;
                 if (!ENGINES_TAGS.contains(tag.toString())) {
-                    question = "garbled-" + UUID.randomUUID();
-                    return question;
+                    doubtWhatFollows();
                 }
             } else if (!inValue && tag.length() < MOST_TAG_CHARS) {
                 tag.append(next);
             }
         }
-        return "";
+    }
+
+    void doubtWhatFollows() {
+        question = "garbled-" + UUID.randomUUID();
+        ask();
     }
 
     /** Whether a well-framed message is certainly the firm's own. */
     boolean lets(String message) {
         endField();
-        if (!question.isEmpty()
-                && Fields.first(message, MsgType.FIELD).equals(MsgType.HEARTBEAT)
+        if (question.isEmpty()) {
+            return true;
+        } else if (Fields.first(message, MsgType.FIELD).equals(MsgType.HEARTBEAT)
                 && Fields.first(message, TestReqID.FIELD).equals(question)) {
             question = "";
+            return true;
+        } else if (hasSkipped) {
+            ask();
         }
-        return question.isEmpty();
+        return false;
+    }
+
+    private void ask() {
+        hasSkipped = false;
+        testRequests.accept(question);
     }
 
     private void endField() {

@@ -90,15 +90,61 @@ class ExactOrdersTest {
 
     @ParameterizedTest
     @CsvSource({"354, 355, 9=40", "5001, 5002, 9=40", "354, 355, 9=900", "354, 355, 10=999", "3?4, 3?5, 9=40"})
-    void aGarbledOrderIsAskedForOnceTheFirmHasAnsweredATestRequest(String length, String data, String fault) {
+    void aGarbledOrderIsAskedForOnceTheFirmHasAnsweredATestRequest(String length, String data, String fault)
+            throws Exception {
         String fields = length + "=" + quoted(2).length() + "|" + data + "=" + quoted(2) + "|";
-        receive(framed(order(2, 1, fields), fault) + framed(order(3, 2, ""), ""), 7);
-        List<Map<Integer, String>> asked = firm.read(ANY);
-        assertThat(asked).singleElement().satisfies(sent -> assertThat(sent).containsEntry(35, "1"));
+        for (int readBytes = 1; readBytes < 90; readBytes++) {
+            logOn();
+            receive(framed(order(2, 1, fields), fault) + framed(order(3, 2, ""), ""), readBytes);
+            expectBothOrdersOnlyWhenResent();
+        }
+    }
 
-        firm.send("0", "34=4 112=garbled-guess");
+    @Test
+    void soIsAPlainOrderWithAWrongCheckSum() {
+        receive(framed(order(2, 1, ""), "10=999") + framed(order(3, 2, ""), ""), 999);
+
+        expectBothOrdersOnlyWhenResent();
+    }
+
+    @Test
+    void theTestRequestComesAgainIfItsAnswerIsGarbled() {
+        receive(framed(order(2, 1, ""), "10=999"), 999);
+        String question = firm.read("1").get(0).get(112);
+
+        receive(framed("35=0|" + header(3) + "112=" + question + "|", "10=999") + framed(order(4, 2, ""), ""), 999);
+
+        expectBothOrdersOnlyWhenResent();
+    }
+
+    /** The engine has counted too few bytes, and the text has a trailer with the right sum at that place. */
+    @Test
+    void aDataFieldThatGoesOnBeyondItsMessageHidesWhatFollows() {
+        String quote = quoted(3) + "x";
+        int length = "x|10=000|".length() + quote.length();
+
+        receive(framed(order(2, 1, "354=" + length + "|355=x|"), "") + quote + "|10=000|", 999);
+
+        assertThat(firm.read(ANY)).map(sent -> sent.get(35)).startsWith("3", "1");
+        assertThat(lots()).isEmpty();
+    }
+
+    @Test
+    void aNumberInTheVenuesOwnFieldIsNoLength() {
+        String logon = framed("35=A|" + header(1) + "98=0|108=30|8014=9|8013=Y|554=key|", "");
+        long nowMs = System.currentTimeMillis();
+
+        assertThat(Logon.check(logon.replace('|', Fields.END), nowMs, nowMs).key())
+                .isEqualTo("key");
+    }
+
+    private void expectBothOrdersOnlyWhenResent() {
+        List<Map<Integer, String>> asked = firm.read(ANY);
+        assertThat(asked).isNotEmpty().allSatisfy(sent -> assertThat(sent).containsEntry(35, "1"));
+
+        firm.send("0", "34=5 112=garbled-guess");
         assertThat(firm.read(ANY)).isEmpty();
-        firm.send("0", "34=5 112=" + asked.get(0).get(112));
+        firm.send("0", "34=6 112=" + asked.get(0).get(112));
         assertThat(firm.read(ANY))
                 .singleElement()
                 .satisfies(sent -> assertThat(sent).containsAllEntriesOf(Firm.fields("35=2 7=2 16=0")));

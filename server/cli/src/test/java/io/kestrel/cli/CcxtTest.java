@@ -86,6 +86,9 @@ class CcxtTest {
             await venue.cancelOrderWithClientOrderId('a');
             console.log(posts.length, new Set(posts.map((sent) => sent.client_order_id)).size, posts[0].target);
 
+            strays.push([200, { status: 'maintenance' }], [200, { client_order_id: 'a', status: 'filled' }]);
+            console.log((await venue.fetchOrder('a')).status);
+
             posts.length = 0;
             await failure(venue.createOrder('ETH/USD', 'limit', 'buy', 1, 1));
             await failure(venue.cancelAllOrders('BTC/USD', { trigger: true }));
@@ -124,6 +127,7 @@ class CcxtTest {
                 .containsExactly(
                         "BTC/USD,ETH-USD,ETH-USD-BLOCK",
                         "7 1 a",
+                        "closed",
                         "BadSymbol",
                         "NotSupported",
                         "BadRequest",
