@@ -54,8 +54,11 @@ final class Backend {
 
     private final List<OrderLink> orderLinks;
 
+    private final Recent<OrderLink> datedLink = new Recent<>(Duration.ofMillis(100), this::learnDate);
     private final Recent<PastListings> pastListings;
     private final Map<OmsClient, RevocationCheck> revocations = new HashMap<>();
+
+    /** By group. A recovery may lose accounts, so each {@link #undone} renews it. */
     private final Map<Integer, List<AccountRange>> knownAccounts = new ConcurrentHashMap<>();
 
     private final List<HeardLedger> ledgers;
@@ -100,6 +103,22 @@ final class Backend {
 
     OrderLink orderLink(int group) {
         return orderLinks.get(group - 1);
+    }
+
+    /** The venue's date, from any group that answers. */
+    long dateMs() {
+        return orderLinks.stream()
+                .filter(OrderLink::knowsDate)
+                .findFirst()
+                .orElseGet(datedLink::get)
+                .dateMs();
+    }
+
+    private OrderLink learnDate() {
+        return AnyGroup.ask(
+                venue,
+                "the date",
+                group -> orderLinks.get(venue.groups().indexOf(group)).learnDate());
     }
 
     /** It waits only if no earlier call has shown it. */
@@ -150,7 +169,7 @@ final class Backend {
                 key.scope().isOfAccount() ? holder : venue.groups().get(0)));
     }
 
-    /** Zero unless an earlier {@link #holderOf} has shown it. It never waits. */
+    /** Zero unless an earlier call has shown it. It never waits. */
     int knownGroupOf(int account) {
         return knownAccounts.entrySet().stream()
                 .filter(group -> group.getValue().stream().anyMatch(range -> range.contains(account)))
@@ -249,6 +268,7 @@ final class Backend {
     Undone undone() {
         List<OmsReply.Venue> groups =
                 venue.groups().stream().map(OmsClient::venue).toList();
+        groups.forEach(group -> knownAccounts.put(group.group(), group.accounts()));
         venuesGeneration = Generations.of(groups.get(0).lastReportId());
         if (venuesGeneration == 1) {
             return Undone.NOTHING;
