@@ -101,6 +101,11 @@ final class OmsGroup {
         lease.logOut(account, token);
     }
 
+    /** Order management knows this loop by it. */
+    long leaseId() {
+        return lease.id;
+    }
+
     boolean isHeldUp() {
         return lease.isHeldUp();
     }

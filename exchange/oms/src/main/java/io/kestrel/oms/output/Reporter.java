@@ -299,7 +299,7 @@ public final class Reporter {
     }
 
     private long named(long gateway) {
-        return venue.has(Feature.NAMING_GATEWAYS_OF_LOGINS) ? gateway : 0;
+        return venue.has(Feature.RETURNING_PAST_BATCHES) ? gateway : 0;
     }
 
     /** Refuses a login, or ends the session that it started. */

@@ -391,7 +391,7 @@ public final class Logins {
         int slot = accounts.slot(accountId);
         boolean isAnothers = gateway != 0
                 && gateway != accounts.detail(slot, Accounts.GATEWAY)
-                && state.venue.has(Feature.NAMING_GATEWAYS_OF_LOGINS);
+                && state.venue.has(Feature.RETURNING_PAST_BATCHES);
         if (isLive(slot, token) && !isAnothers) {
             end(slot);
         }
