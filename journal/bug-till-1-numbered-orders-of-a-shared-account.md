@@ -16,7 +16,7 @@ Once that order has closed, the lookup says `not_kept`, since the record has no 
 
 **Limits.** The search reads at most 1,000 orders, so that a trader cannot stall the group with it. Beyond them, a cancel gets `overloaded`, which is not final.
 We first raised the floor to at most 5 s ahead, and a model that tested the fix had an order from a clock 12 s fast entered twice (parley-4). It now rises to any date up to 2 minutes ahead. An ID beyond that raises none, and can be taken again when its date comes.
-An order that was placed under rules 7 is found while it is open, but has raised no floor. If it fills, its lookup says `not_found`.
+The open orders of rules 7 are noted at the account's first shared request under rules 8. Without that, the search stopped at an older shared order, as the same model saw in the code. One that has closed before then is `not_found`.
 
 **Cost.** A numbered order with a client order ID has its length compared. One with a version 7 UUID also has 12 digits parsed, and up to three words written.
 

@@ -250,6 +250,35 @@ class SharedAccountsTest {
     }
 
     @Test
+    void aNumberedOrderOfEarlierRulesIsFoundBehindASharedOne() {
+        Exchange before = Exchange.underRules(7, 1, 1, 1);
+        TestOms older = before.groupOf(1);
+        TradingDesk desk = before.fundedDesk(1, 1_000, 0);
+        SharedTrader trader = new SharedTrader(older, 1);
+        older.apply(new OmsChange.SetShared(1, true, false));
+        trader.send(trader.buy(10, 1));
+        older.apply(new OmsChange.SetShared(1, false, false));
+        RequestId id = trader.buy(10, 1).id();
+        desk.logIn(Submission.TAKE_OVER);
+        Request named = desk.order(1, true, 10, 1);
+        named.number = 2;
+        named.clientOrderId = id.toString();
+        desk.send(named);
+        older.apply(new OmsChange.SetShared(1, true, false));
+        before.drain();
+        assertThat(desk.openOrders()).containsExactly(1L, 2L);
+        older.startRules(8);
+        older.timeMs++;
+
+        assertThat(trader.lookUp(id).open()).hasSize(1);
+        trader.send(trader.cancel(id));
+        before.drain();
+
+        assertThat(desk.openOrders()).containsExactly(1L);
+        assertThat(trader.lookUp(id).mayBeNumbered()).isTrue();
+    }
+
+    @Test
     void aNumberedOrderBehindTooManyOthersIsNotCalledClosed() {
         SharedRequest last = placeByNumber(NumberedOrders.MOST_READ);
 

@@ -96,6 +96,9 @@ public final class SharedDesk {
         if (takesLate) {
             state.lateCancels.onNewId(slot, timeMs);
         }
+        if (state.venue.has(Feature.FINDING_NUMBERED_ORDERS)) {
+            state.numbered.survey(slot, timeMs);
+        }
         if (shutsOut(slot, request.id(), timeMs) && !(takesLate && isNewCancel(request, slot, row, timeMs))) {
             return SharedAnswer.of(Kind.TOO_OLD);
         }
@@ -197,8 +200,6 @@ public final class SharedDesk {
         }
         if (request.action == Action.CANCEL && isNumbered(target)) {
             state.orders.setFlag(target.order, OpenOrders.CANCELLING);
-            // It may be from before these rules.
-            state.numbered.onId(slot, request.target, shared.target().timeMs(), timeMs);
         }
         int group = state.venue.matchingGroup(request.instrument);
         int row = ids.addSent(slot, shared.id(), shared.content(), request.number, group);

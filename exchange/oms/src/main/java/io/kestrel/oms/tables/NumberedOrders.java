@@ -17,7 +17,11 @@ public final class NumberedOrders {
 
     private static final int LAST_REQUEST = 0;
     private static final int LATEST_ID_MS = 1;
-    private static final int WORDS = 2;
+
+    /** One once the orders that earlier rules took have been looked through. */
+    private static final int SURVEYED = 2;
+
+    private static final int WORDS = 3;
 
     private final OmsState state;
     private final LongArray bySlot;
@@ -39,6 +43,22 @@ public final class NumberedOrders {
         bySlot.set(slot * WORDS + LATEST_ID_MS, Math.max(floorMs, get(slot, LATEST_ID_MS)));
     }
 
+    /** Notes, once for each account, the open orders that came before these rules. */
+    public void survey(int slot, long timeMs) {
+        if (get(slot, SURVEYED) != 0) {
+            return;
+        }
+        bySlot.grow((slot + 1) * WORDS);
+        bySlot.set(slot * WORDS + SURVEYED, 1);
+        OpenOrders orders = state.orders;
+        for (int order = orders.firstAfter(slot, 0); order != Pool.NONE; order = orders.next(order)) {
+            long request = orders.request(orders.view(order));
+            if (!state.requestIds.orders.exists(slot, request)) {
+                RequestId.parse(idOf(slot, request)).ifPresent(id -> onId(slot, request, id.timeMs(), timeMs));
+            }
+        }
+    }
+
     /** Whether such an order may have had the ID, although it is not open. */
     public boolean mayHaveHad(int slot, RequestId id) {
         return id.timeMs() <= get(slot, LATEST_ID_MS);
@@ -52,13 +72,13 @@ public final class NumberedOrders {
         for (int order = orders.firstAfter(slot, 0); order != Pool.NONE; order = orders.next(order)) {
             long request = orders.request(orders.view(order));
             boolean isShared = state.requestIds.orders.exists(slot, request);
-            if (isShared && request > get(slot, LAST_REQUEST)) {
+            if (isShared && request > get(slot, LAST_REQUEST) && get(slot, SURVEYED) != 0) {
                 break;
             }
             if (read++ == MOST_READ) {
                 return found == Pool.NONE ? TOO_MANY : found;
             }
-            if (!isShared && hasId(slot, request, id)) {
+            if (!isShared && idOf(slot, request).equalsIgnoreCase(id.toString())) {
                 found = order;
                 if (!OpenOrders.has(orders.view(order), OpenOrders.CANCELLING)) {
                     break;
@@ -68,8 +88,8 @@ public final class NumberedOrders {
         return found;
     }
 
-    private boolean hasId(int slot, long request, RequestId id) {
-        return state.ids.copy(slot, request, named).clientOrderId().equalsIgnoreCase(id.toString());
+    private String idOf(int slot, long request) {
+        return state.ids.copy(slot, request, named).clientOrderId();
     }
 
     private long get(int slot, int word) {
