@@ -4,6 +4,7 @@ import io.kestrel.oms.sessions.BrokerLogins;
 import io.kestrel.oms.tables.OmsState;
 import io.kestrel.platform.Identity;
 import io.kestrel.protocol.Cutoff;
+import io.kestrel.protocol.Feature;
 import io.kestrel.protocol.Since;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.replication.Image;
@@ -21,17 +22,19 @@ import java.util.List;
  * @param claims the broker keys that are known to have claimed their accounts
  * @param cutoff for the first group's next opening; empty for the others
  * @param applied whether all but the cutoff is in the image already
+ * @param lastTimeMs the latest date of what is lost. The clocks may be behind it, and shared accounts' IDs of up to then have been decided
  */
 public record LossyRestore(
         List<Identity> revoked,
         @Since(6) List<Identity> claims,
         @Since(7) List<Cutoff.Range> cutoff,
-        @Since(7) boolean applied) {
-    /** A replica that passed over the cutoff would write another opening. */
-    public static final Envelope<LossyRestore> ENVELOPE = new Envelope<>(LossyRestore.class, 2);
+        @Since(7) boolean applied,
+        @Since(8) long lastTimeMs) {
+    /** A replica that passed over the cutoff or the date would have another state. */
+    public static final Envelope<LossyRestore> ENVELOPE = new Envelope<>(LossyRestore.class, 3);
 
     public LossyRestore(List<Identity> revoked, List<Identity> claims, List<Cutoff.Range> cutoff) {
-        this(revoked, claims, cutoff, false);
+        this(revoked, claims, cutoff, false, 0);
     }
 
     public LossyRestore(List<Identity> revoked, List<Identity> claims) {
@@ -47,6 +50,9 @@ public record LossyRestore(
                 state.venue.setState(0, TradingState.HALTED);
                 kept.revoked.forEach(key -> state.revocations.keep(key, state.venue.hasRules3()));
                 kept.claims.forEach(brokers::keepClaim);
+                if (kept.lastTimeMs != 0 && state.venue.has(Feature.SHARED_ACCOUNTS)) {
+                    state.shared.onRecovery(kept.lastTimeMs);
+                }
             }
             cutoff = kept.cutoff;
         }
@@ -57,6 +63,6 @@ public record LossyRestore(
     static Image append(Image state, List<Cutoff.Range> cutoff) {
         return cutoff.isEmpty()
                 ? state
-                : state.then(Image.of(ENVELOPE.seal(new LossyRestore(List.of(), List.of(), cutoff, true))));
+                : state.then(Image.of(ENVELOPE.seal(new LossyRestore(List.of(), List.of(), cutoff, true, 0))));
     }
 }

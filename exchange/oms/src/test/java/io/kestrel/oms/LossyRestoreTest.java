@@ -2,27 +2,31 @@ package io.kestrel.oms;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.platform.Identity;
-import io.kestrel.platform.Scope;
-import io.kestrel.protocol.OmsCall;
 import io.kestrel.protocol.OmsChange;
-import io.kestrel.protocol.OmsReply;
-import io.kestrel.protocol.TradingState;
+import io.kestrel.protocol.shared.SharedRequest;
 import java.io.IOException;
-import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LossyRestoreTest {
-    private static final Identity BEFORE = new Identity(Scope.READ, "risk", 1);
-    private static final Identity SINCE = new Identity(Scope.TRADE, "1", 1);
+    @ParameterizedTest
+    @CsvSource({"60000,too_old", "0,halted"})
+    void onSlowClocksALostRequestIsShutOutByTheLastTimeThatTheRestoreHasFound(long foundAheadMs, String code)
+            throws IOException {
+        Exchange exchange = new Exchange(1, 1, 1);
+        TestOms oms = exchange.groupOf(1);
+        oms.apply(new OmsChange.SetShared(1, true, false));
+        long slowMs = oms.timeMs;
+        oms.timeMs += 60_000;
+        SharedTrader trader = new SharedTrader(oms, 1);
+        SharedRequest lost = trader.cancelAll();
+        oms.timeMs = slowMs;
 
-    @Test
-    void theGroupIsHaltedAndRefusesEveryRevokedKeyBeforeItsFirstEntry() throws IOException {
-        TestOms oms = new TestOms(1);
-        oms.apply(new OmsChange.Revoke(BEFORE));
-        oms.restoreWithLoss(SINCE, BEFORE);
+        oms.restoreWithLoss(new LossyRestore(List.of(), List.of(), List.of(), false, slowMs + foundAheadMs));
+        oms.recover(2, true);
+        oms.timeMs += 60_000;
 
-        assertThat(oms.query(new OmsCall.GetVenue(), OmsReply.Venue.class).state())
-                .isEqualTo(TradingState.HALTED);
-        assertThat(oms.machine.revocations(0)).containsExactly(BEFORE, SINCE);
+        assertThat(trader.send(lost).code()).isEqualTo(code);
     }
 }

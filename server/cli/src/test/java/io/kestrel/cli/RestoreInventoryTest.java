@@ -121,21 +121,22 @@ class RestoreInventoryTest {
         }
     }
 
-    /** The floor of shared accounts' IDs follows that date. */
+    /** The restored date must not, since that time may be a guess. */
     @Test
-    void theRestoredDateStartsAfterTheLastEntryThatAnyFolderShows() throws IOException {
+    void theFloorOfSharedIdsFollowsTheLastEntryThatAnyFolderShows() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
             long backupMs = orderAfterABackup(local);
             local.ok("down");
 
             local.ok(restore() + " --accept-data-loss");
 
-            assertThat(planOf(local).closedMs()).isGreaterThan(backupMs);
+            assertThat(planOf(local).lastTimeMs()).isGreaterThan(backupMs);
+            assertThat(planOf(local).closedMs()).isLessThanOrEqualTo(backupMs);
         }
     }
 
     @Test
-    void orAfterTheLastRequestThatALedgerHasRecorded() throws IOException {
+    void orTheLastRequestThatALedgerHasRecorded() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
             long backupMs = orderAfterABackup(local);
             assertThat(local.ok("requests --account 1")).anyMatch(row -> row.contains(",new,"));
@@ -146,7 +147,8 @@ class RestoreInventoryTest {
             assertThat(local.ok(restore() + " --accept-data-loss --bus-lost --generation 2"))
                     .anyMatch(line -> line.contains("requests-1: the ledgers have recorded"));
 
-            assertThat(planOf(local).closedMs()).isGreaterThan(backupMs);
+            assertThat(planOf(local).lastTimeMs()).isGreaterThan(backupMs);
+            assertThat(planOf(local).closedMs()).isLessThanOrEqualTo(backupMs);
         }
     }
 
@@ -232,6 +234,22 @@ class RestoreInventoryTest {
 
             local.ok("up");
             local.ok("verify");
+        }
+    }
+
+    @Test
+    void aLedgerWhoseDatabaseCannotBeOpenedIsLeftOutOnceItIsNamedLost() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            local.ok("add-ledger --hosts 127.0.0.1");
+            orderAfterABackup(local);
+            local.ok("down");
+            new Disks(local, dir).erase("ledger-2");
+            Files.createDirectories(local.process("ledger-2").node().dataDir().resolve("ledger.db"));
+            String lossy = restore() + " --accept-data-loss --bus-lost";
+
+            local.run(lossy).failedWith(1, "add --lost ledger-2.");
+
+            assertThat(local.ok(lossy + " --lost ledger-2")).anyMatch(line -> line.startsWith("ledger-2 is left out"));
         }
     }
 

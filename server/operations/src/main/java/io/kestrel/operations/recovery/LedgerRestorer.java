@@ -43,6 +43,27 @@ public final class LedgerRestorer {
         }
     }
 
+    /** A ledger that the plan has given up, and whose database still cannot be opened, gets its rows from the others once it is mended. */
+    void leaveOutLost(Plan plan) {
+        stopped.removeIf(ledger -> plan.unreadLedgers().contains(ledger.name()) && !opens(ledger));
+    }
+
+    /** Whether it is a stopped ledger of this machine that has not been left out. */
+    boolean restores(NodeConfig ledger) {
+        return stopped.contains(ledger);
+    }
+
+    private boolean opens(NodeConfig ledger) {
+        try (Backfill database = new Backfill(ledger, config.id(), Streams.changes(1))) {
+            database.cursor();
+            return true;
+        } catch (SQLException e) {
+            report.accept(ledger.name() + " is left out, since its database cannot be opened: " + e.getMessage()
+                    + "\nGive it an empty one before you start it.");
+            return false;
+        }
+    }
+
     /** For a cluster that has lost nothing but its ledgers' databases. */
     public void restoreAlone() throws IOException {
         if (stopped.isEmpty()) {

@@ -42,6 +42,7 @@ final class Loss {
     /** By group, the last trade that a change which has been read comes after. */
     private final Map<Integer, Long> datedTradeIds = new HashMap<>();
 
+    private long closedMs;
     private long lastTimeMs;
 
     Loss(Cluster cluster, Backup backup, Remains remains, StandbyLedger standby) {
@@ -71,6 +72,11 @@ final class Loss {
     /** The broker keys that it knows to have claimed their accounts. */
     List<Identity> claims() {
         return List.copyOf(claims);
+    }
+
+    /** The latest time through which any of them knows days to have been closed. */
+    long closedMs() {
+        return closedMs;
     }
 
     /** The latest date that any of them shows. */
@@ -135,6 +141,7 @@ final class Loss {
         }
         revoked.addAll(verdict.bans().revoked());
         claims.addAll(verdict.bans().claims());
+        closedMs = Math.max(closedMs, verdict.closedMs());
         lastTimeMs = Math.max(lastTimeMs, verdict.lastTimeMs());
         for (String group : wiring.ofKind("oms")) {
             compareOms(group, verdict, tails);
@@ -258,6 +265,7 @@ final class Loss {
         published.computeIfAbsent(stream, first -> new HashSet<>()).addAll(changes.entries());
         revoked.addAll(changes.revoked());
         claims.addAll(changes.claims());
+        closedMs = Math.max(closedMs, changes.closedMs());
         lastTimeMs = Math.max(lastTimeMs, changes.lastTimeMs());
         datedTradeIds.merge(Streams.source(stream), changes.afterTradeId(), Math::max);
     }

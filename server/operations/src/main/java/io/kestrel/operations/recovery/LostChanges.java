@@ -25,6 +25,7 @@ final class LostChanges {
     private final Set<Identity> claims = new LinkedHashSet<>();
     private final Set<Entry> entries = new HashSet<>();
     private long unnamed;
+    private long closedMs;
     private long lastTimeMs;
     private long afterTradeId;
 
@@ -61,7 +62,12 @@ final class LostChanges {
         return claims;
     }
 
-    /** The time of its last change, which is no earlier than any closing that still holds. Zero if it has none. */
+    /** The time of its last closing, or the earlier date that an operator has set since. Zero if it has none. */
+    long closedMs() {
+        return closedMs;
+    }
+
+    /** The time of its last change. Zero if it has none. */
     long lastTimeMs() {
         return lastTimeMs;
     }
@@ -78,6 +84,7 @@ final class LostChanges {
 
     /** What has no number in the audit trail only restates what was there, so to lose it is to lose nothing. */
     private void add(long id, Change change) {
+        closedMs = change.isClosing() ? change.timeMs() : Math.min(closedMs, change.timeMs());
         lastTimeMs = change.timeMs();
         afterTradeId = change.afterTradeId();
         if (change.event() instanceof Change.Revoked revocation) {

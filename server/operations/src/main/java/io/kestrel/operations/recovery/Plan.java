@@ -25,10 +25,11 @@ import java.util.List;
  * @param recordUnproved stored by 0.6.0, and unused
  * @param recordEnds likewise
  * @param cutoff which of the earlier trades and changes count; empty if nothing is lost
- * @param closedMs the latest date that anything shows. Statements may have been given for the days before it, and shared accounts' IDs
- *     of up to then carried out, so the restored date starts no earlier
+ * @param closedMs statements may have been given for the days before this, so the restored date starts no earlier
  * @param unreadLedgers those that were named lost, or had no database
  * @param marks what follows the backup in a stream that goes on unbroken: closings of days, and the like
+ * @param lastTimeMs the latest date that anything shows, for the floor of shared accounts' IDs. It may be a guess, so unlike a closing it
+ *     must not become the restored date, which would then pass for sure
  */
 public record Plan(
         String cluster,
@@ -47,7 +48,8 @@ public record Plan(
         @Since(7) List<Cutoff.Range> cutoff,
         @Since(7) long closedMs,
         @Since(8) List<String> unreadLedgers,
-        @Since(8) List<Messages> marks) {
+        @Since(8) List<Messages> marks,
+        @Since(8) long lastTimeMs) {
     /** An earlier release would not look at the folders and ledgers that the plan has not read. */
     private static final int FORMAT = 3;
 
@@ -85,7 +87,8 @@ public record Plan(
                 cutoff,
                 closedMs,
                 List.of(),
-                List.of());
+                List.of(),
+                0);
     }
 
     /** The last ID that the backup or a ledger has of a stream. */

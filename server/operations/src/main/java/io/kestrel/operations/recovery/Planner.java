@@ -302,9 +302,10 @@ public final class Planner {
                 false,
                 List.of(),
                 loss.isNothing() ? List.of() : cutoff.decide(generation).ranges(),
-                unfinishedPlans().stream().mapToLong(Plan::closedMs).reduce(loss.lastTimeMs(), Math::max),
+                unfinishedPlans().stream().mapToLong(Plan::closedMs).reduce(loss.closedMs(), Math::max),
                 inventory.unreadLedgers(),
-                loss.isNothing() ? marksAfterBackup(loss, tails) : List.of());
+                loss.isNothing() ? marksAfterBackup(loss, tails) : List.of(),
+                unfinishedPlans().stream().mapToLong(Plan::lastTimeMs).reduce(loss.lastTimeMs(), Math::max));
     }
 
     /** A consumer may not have read them, so the restored sender must hold them like the backup's own messages. */

@@ -69,11 +69,12 @@ public final class Restorer {
         generations.requireUnspent(plan);
         List<NodeConfig> nodes = stoppedNodes(old);
         LedgerRestorer ledgers = new LedgerRestorer(old, backup, report);
+        ledgers.leaveOutLost(plan);
         ledgers.requireUnspent(plan);
         ledgers.requireEveryGroupInTheFile();
         new PlanAge(old, plan).requireCurrent();
         if (!isPromotion()) {
-            new UnreadPlaces(old, backup, plan, report).requireNothingNew();
+            new UnreadPlaces(old, backup, plan, report).requireNothingNew(ledgers::restores);
         }
         // The file comes first: from here on, no node on this machine starts on a folder of the old generation.
         generations.reserve(plan);
@@ -198,7 +199,9 @@ public final class Restorer {
         segments.finish();
         InputStream end = plan.losesData() && Streams.kind(group).equals("oms")
                 ? sealed(
-                        LossyRestore.ENVELOPE, new LossyRestore(plan.revoked(), plan.claims(), cutoffOf(wiring, group)))
+                        LossyRestore.ENVELOPE,
+                        new LossyRestore(
+                                plan.revoked(), plan.claims(), cutoffOf(wiring, group), false, plan.lastTimeMs()))
                 : InputStream.nullInputStream();
         try (Disk.File snapshot = FileDisk.reading(Backup.snapshotIn(backup.folder(), group))) {
             Transplant.found(settings, disk, witness, plan.closedMs(), snapshot, image -> {

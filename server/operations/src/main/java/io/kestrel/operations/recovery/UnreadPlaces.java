@@ -13,11 +13,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** This machine's folders and ledgers that a plan has not read, since they were named lost or seemed empty. They may have turned up. */
 record UnreadPlaces(Cluster cluster, Backup backup, Plan plan, Consumer<String> report) {
     /** Refuses the plan if one shows a ban or a date that it lacks. Otherwise saves what a folder may not have published. */
-    void requireNothingNew() throws IOException {
+    void requireNothingNew(Predicate<NodeConfig> isRestored) throws IOException {
         EvidenceFolder scratch = EvidenceFolder.scratchOf(cluster);
         try {
             FolderReader reader = new FolderReader(cluster, backup);
@@ -33,10 +34,17 @@ record UnreadPlaces(Cluster cluster, Backup backup, Plan plan, Consumer<String> 
                 long timeMs = Streams.kind(folder.group()).equals("oms")
                         ? folder.log().timeMs()
                         : 0;
-                require(folder.node(), folder.bans(), reader.savedBans(folder.group()), timeMs);
+                require(
+                        folder.node(),
+                        folder.bans(),
+                        reader.savedBans(folder.group()),
+                        folder.answers().closedMs(),
+                        timeMs);
             }
             for (String ledger : plan.unreadLedgers()) {
-                checkLedger(cluster.config().node(ledger));
+                if (isRestored.test(cluster.config().node(ledger))) {
+                    checkLedger(cluster.config().node(ledger));
+                }
             }
             for (Evidence folder : plan.losesData() ? found : List.<Evidence>of()) {
                 saveUnpublished(folder, scratch);
@@ -47,7 +55,7 @@ record UnreadPlaces(Cluster cluster, Backup backup, Plan plan, Consumer<String> 
     }
 
     private void checkLedger(NodeConfig ledger) throws IOException {
-        if (!cluster.isLocal(ledger) || LedgerRecord.isEmptyHere(cluster, ledger)) {
+        if (LedgerRecord.isEmptyHere(cluster, ledger)) {
             return;
         }
         try (StoredRecord rows = new StoredRecord(ledger, cluster.config().id())) {
@@ -63,6 +71,7 @@ record UnreadPlaces(Cluster cluster, Backup backup, Plan plan, Consumer<String> 
                             ledger.name(),
                             new KeyBans(List.copyOf(later.revoked()), List.copyOf(later.claims())),
                             Evidence.Answers.NONE.bans(),
+                            later.closedMs(),
                             later.lastTimeMs());
                 }
             }
@@ -70,7 +79,7 @@ record UnreadPlaces(Cluster cluster, Backup backup, Plan plan, Consumer<String> 
     }
 
     /** A date before the plan was made needs no place in it, since the clocks had passed that. */
-    private void require(String node, KeyBans shown, KeyBans saved, long timeMs) {
+    private void require(String node, KeyBans shown, KeyBans saved, long closedMs, long timeMs) {
         List<String> news = new ArrayList<>();
         shown.revoked().stream()
                 .filter(key -> !plan.revoked().contains(key) && !saved.revoked().contains(key))
@@ -78,7 +87,9 @@ record UnreadPlaces(Cluster cluster, Backup backup, Plan plan, Consumer<String> 
         shown.claims().stream()
                 .filter(key -> !plan.claims().contains(key) && !saved.claims().contains(key))
                 .forEach(key -> news.add("the claim of " + key));
-        if (timeMs > Math.max(plan.closedMs(), plan.timeMs())) {
+        if (closedMs > Math.max(plan.closedMs(), plan.timeMs())) {
+            news.add("a closing of days at " + Instant.ofEpochMilli(closedMs));
+        } else if (timeMs > Math.max(plan.lastTimeMs(), plan.timeMs())) {
             news.add("the date " + Instant.ofEpochMilli(timeMs));
         }
         if (!news.isEmpty()) {

@@ -95,9 +95,16 @@ record Verdict(
         long recordedMs = recorded.values().stream().mapToLong(Reach::lastMs).reduce(0, Math::max);
         return Stream.concat(ofKind("oms"), proved ? Stream.empty() : ofKind("matching"))
                 .flatMap(group -> latest(group).stream())
-                .mapToLong(folder ->
-                        Math.max(folder.log().timeMs(), folder.answers().closedMs()))
+                .mapToLong(folder -> folder.log().timeMs())
                 .reduce(proved ? 0 : recordedMs, Math::max);
+    }
+
+    /** When order management last closed its days, by each group's latest log. */
+    long closedMs() {
+        return ofKind("oms")
+                .flatMap(group -> latest(group).stream())
+                .mapToLong(folder -> folder.answers().closedMs())
+                .reduce(0, Math::max);
     }
 
     /** The group's folders that are not empty, the latest log first. */
