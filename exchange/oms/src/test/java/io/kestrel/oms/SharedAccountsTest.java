@@ -261,8 +261,9 @@ class SharedAccountsTest {
         RequestId id = trader.buy(10, 1).id();
         desk.logIn(Submission.TAKE_OVER);
         Request named = desk.order(1, true, 10, 1);
-        named.number = 2;
         named.clientOrderId = id.toString();
+        // The shared order has the desk's first number.
+        desk.buy(1, 10, 1);
         desk.send(named);
         older.apply(new OmsChange.SetShared(1, true, false));
         before.drain();
