@@ -24,6 +24,7 @@ A replica whose heap cannot hold three pages for each stream, and six more, does
 
 **Streams of `publish` keys** come and go, so no check at a start can count them. A bus allows 64, which could take 384 MiB. Their pages are now so small that all fit an eighth of the heap: 341 KiB with the default heap, so they have three times as many files.
 
-**Left.** Only replicas were run at a small heap under load, and not with a stalled disk or slow readers on real processes.
+**Runs.** With 128 MiB for every process, three replicas took 3.6 million requests at 80,000 a second. One replica took 40,000 a second while its ledger and feed, and then its bus, were frozen for 22 s. No process died, and `verify` passed after the second.
+A stalled disk was tried only in the simulator, and no process at 64 MiB.
 
 **Tests.** `PageMemoryTest` and `LayoutTest.everyHeapHoldsItsNodesStreamsAndASmallerOneIsRefused`.

@@ -11,6 +11,6 @@ For parts that are sealed already, a ledger now tells `verify` its files' checks
 
 Hashing the rows on their way to the writer would be cheaper, but would miss a flip in the index or the sort.
 
-**Cost.** Sealing reads each spool twice and each file once. No order waits for it.
+**Cost.** Sealing takes twice the processor time: 4.5 s for 2.2 million requests, where 0.7.0 took 2.3 s (one run each, on four crowded cores). No order waits for it. It was not run at the peak.
 
 **Test.** `FlippedRowTest`.
