@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Gateways, feeds and APIs run on through a forced admission, which loses something that they have a copy of. */
 @Timeout(600)
 class ForcedCopiesTest {
-    private final HttpClient http = HttpClient.newHttpClient();
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
 
     @TempDir
     private Path dir;
@@ -30,7 +30,7 @@ class ForcedCopiesTest {
             Path stale = disks.copyOf("oms-1-a");
             local.ok("stop gateway-2");
             local.ok("add-instrument --instrument 9 --symbol LOST --base 8 --tick 0.01 --lot 100");
-            logOn(local, key).close();
+            logOn(local, key, "").close();
             try (JsonTrader reader = connect(local, "feed-1")) {
                 reader.send("{'type':'subscribe','symbol':'LOST'}").expect("{'type':'book_snapshot'}");
 
@@ -41,7 +41,7 @@ class ForcedCopiesTest {
                 reader.send("{'type':'subscribe','symbol':'LOST'}").expect("{'type':'failed'}");
                 reader.send("{'type':'subscribe','symbol':'NEW'}").expect("{'type':'book_snapshot','symbol':'NEW'}");
             }
-            try (JsonTrader trader = logOn(local, key)) {
+            try (JsonTrader trader = logOn(local, key, "")) {
                 trader.send("{'type':'new','request':1,'symbol':'LOST','side':'buy','price':'1.50','quantity':'200'}");
                 assertThat(trader.skipTo("refused").get("outcome").asText()).isEqualTo("unknown_instrument");
                 trader.send("{'type':'new','request':2,'symbol':'NEW','side':'buy','price':'7','quantity':'1'}");
@@ -78,7 +78,7 @@ class ForcedCopiesTest {
         assertThat(Await.until(TestCluster.PATIENCE, () -> api.post("orders", key, order) == 409))
                 .isTrue();
         try (JsonTrader broker =
-                logOn(local, local.ok("key broker 900003-900004").get(0))) {
+                logOn(local, local.ok("key broker 900003-900004").get(0), "")) {
             broker.send(
                     "{'type':'new','account':900003,'request':1,'symbol':'I1','side':'buy','price':'7','quantity':'1'}");
             assertThat(broker.skipTo("refused").get("outcome").asText()).isEqualTo("insufficient_funds");
@@ -86,10 +86,10 @@ class ForcedCopiesTest {
     }
 
     /** A gateway closes its sessions when it first hears of the admission, so it may take a second try. */
-    private JsonTrader logOn(TestCluster local, String key) throws Exception {
+    static JsonTrader logOn(TestCluster local, String key, String moreFields) throws Exception {
         while (true) {
             JsonTrader json = connect(local, "gateway-1");
-            JsonNode answer = json.send("{'type':'logon','heartbeat_ms':300000,'key':'" + key + "'}")
+            JsonNode answer = json.send("{'type':'logon','heartbeat_ms':300000,'key':'" + key + "'" + moreFields + "}")
                     .expect("{}");
             if (answer.get("type").asText().equals("logged_on")) {
                 return json;
@@ -99,8 +99,8 @@ class ForcedCopiesTest {
         }
     }
 
-    private JsonTrader connect(TestCluster local, String node) throws IOException {
+    private static JsonTrader connect(TestCluster local, String node) throws IOException {
         return new JsonTrader(
-                http, "ws://127.0.0.1:" + local.process(node).node().ports().webSocket());
+                HTTP, "ws://127.0.0.1:" + local.process(node).node().ports().webSocket());
     }
 }
