@@ -5,7 +5,7 @@ members that had it, and both survivors were admitted with "holds every order, r
 
 **Cause.** Since fills stopped waiting for the bus, the record of requests can be the only place outside the two groups that shows one. `Witnesses` asked the ledgers only for their trades and changes.
 
-**Fix.** `Matched` reads the parts of each ledger's record that go beyond what a compared member has applied, and finds each matching group's last result and last accepted sequence. A rehearsal now also gives matching's sequence.
+**Fix.** `RecordTail` reads the parts of each ledger's record that go beyond what a compared member has applied, and finds each matching group's last result and last accepted sequence. A rehearsal now also gives matching's sequence.
 A survivor of matching must reach both. A survivor of order management is refused if no member of a leaderless matching group does; what a member has is compared through the streams, as before.
 A gateway's lost reports are no longer called logons or refusals without a condition.
 

@@ -368,9 +368,18 @@ public sealed interface NodeMessage {
             @Since(6) List<Identity> claims)
             implements Upkeep {}
 
-    /** Precedes a forced admission: if this node leads, it revokes whichever of these its log has lost, before any input. */
+    /**
+     * Precedes a forced admission: if this node leads, it revokes whichever of these its log has lost, before any input.
+     *
+     * @param forked its log ends in entries that were never committed, and readers have seen what took their place
+     */
     @Tag(118)
-    record KeepRevoked(long call, List<Identity> keys) implements Upkeep {}
+    record KeepRevoked(
+            long call, List<Identity> keys, @Since(8) boolean forked) implements Upkeep {
+        public KeepRevoked(long call, List<Identity> keys) {
+            this(call, keys, false);
+        }
+    }
 
     /** Has this group's nodes refuse a read, publish or admin key from now on. Answered once committed. */
     @Tag(54)

@@ -96,6 +96,10 @@ public sealed interface LogCommand {
     @Tag(52)
     record MarkDateGuessed() implements LogCommand {}
 
+    /** A step of {@link StartLife}. See {@link Machine#doubtAllReports}. */
+    @Tag(53)
+    record DoubtAllReports() implements LogCommand {}
+
     /**
      * Every leader says which era it is in. A forced admission starts a new one.
      *

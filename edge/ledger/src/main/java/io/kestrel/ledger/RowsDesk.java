@@ -66,7 +66,9 @@ public final class RowsDesk implements Link.Listener {
         if (call instanceof LedgerCall.Read read && Ledgers.isRecorded(read.stream())) {
             return () -> Piece.CODEC.encode(rows.read(read.stream(), Math.max(0, read.afterId())));
         } else if (call instanceof LedgerCall.AskRequests ask
-                && (ask.question() instanceof Question.ListParts || ask.question() instanceof Question.Scan)) {
+                && (ask.question() instanceof Question.ListParts
+                        || ask.question() instanceof Question.Describe
+                        || ask.question() instanceof Question.Scan)) {
             return () -> requests.apply(ask.omsGroup()).ask(ask.question());
         }
         return null;

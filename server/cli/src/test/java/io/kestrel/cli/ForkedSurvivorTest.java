@@ -20,7 +20,8 @@ class ForkedSurvivorTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void itsTradersAreToldOfALossOnlyIfALaterLeaderHasReplacedItsLastEntries(boolean forks, @TempDir Path dir) throws Exception {
+    void itsTradersAreToldOfALossOnlyIfALaterLeaderHasReplacedItsLastEntries(boolean forks, @TempDir Path dir)
+            throws Exception {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
             Disks disks = new Disks(local, dir);
             Path shared = disks.copyOf(OMS);
@@ -34,14 +35,21 @@ class ForkedSurvivorTest {
             local.ok("start ledger-1");
             local.ok("start gateway-1");
             assertThat(buy(local, forks ? 1 : 2, 99)).isEqualTo(Outcome.UNKNOWN_INSTRUMENT);
-            assertThat(Await.until(TestCluster.PATIENCE, () -> local.run("requests --account " + (forks ? 1 : 2)).out().contains("unknown_instrument")))
+            assertThat(Await.until(
+                            TestCluster.PATIENCE,
+                            () -> local.run("requests --account " + (forks ? 1 : 2))
+                                    .out()
+                                    .contains("unknown_instrument")))
                     .isTrue();
 
             List<String> said = disks.force(OMS, survivor);
 
-            assertThat(said.stream().anyMatch(line -> line.contains("a later leader has replaced"))).isEqualTo(forks);
-            try (JsonTrader trader = ForcedCopiesTest.logOn(local, local.ok("key trade 1").get(0), ",'last_report':1")) {
-                trader.send("{'type':'get_order','request':1}").expect(forks ? "{'type':'reports_lost'}" : "{'type':'order'}");
+            assertThat(said.stream().anyMatch(line -> line.contains("a later leader has replaced")))
+                    .isEqualTo(forks);
+            try (JsonTrader trader =
+                    ForcedCopiesTest.logOn(local, local.ok("key trade 1").get(0), ",'last_report':1")) {
+                trader.send("{'type':'get_order','request':1}")
+                        .expect(forks ? "{'type':'reports_lost'}" : "{'type':'order'}");
             }
         }
     }

@@ -178,7 +178,7 @@ class SurvivorTest {
             } else if (request instanceof NodeMessage.Rehearse rehearse) {
                 leads = busElects && node.group().equals("bus-1");
                 var nothing = new Rehearsal.Findings(
-                        new Positions(List.of(), List.of(), List.of(), 0), List.of(), 0, List.of(), 0);
+                        new Positions(List.of(), List.of(), List.of(), 0), List.of(), 0, List.of(), 0, 0);
                 send(
                         link,
                         leads

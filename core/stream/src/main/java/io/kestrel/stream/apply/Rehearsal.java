@@ -37,13 +37,15 @@ public final class Rehearsal {
      * @param rules the version that it starts
      * @param bans one from order management, unless the node is of 0.6.0
      * @param sequence see {@link Machine#lastSequence}. It is zero from a node of 0.7.0
+     * @param ledMs see {@link Machine#lastLedMs}
      */
     public record Findings(
             Positions positions,
             List<NodeStatus.Input> contradicted,
             @Since(6) int rules,
             @Since(7) List<KeyBans> bans,
-            @Since(8) long sequence) {
+            @Since(8) long sequence,
+            @Since(8) long ledMs) {
         public static final Codec<Findings> CODEC = Codec.of(Findings.class);
     }
 
@@ -87,7 +89,8 @@ public final class Rehearsal {
                     rehearsal.contradicted,
                     adapter.startedRules(),
                     bansOf.apply(adapter.machine()),
-                    adapter.machine().lastSequence());
+                    adapter.machine().lastSequence(),
+                    adapter.machine().lastLedMs());
         } finally {
             adapter.machine().discard();
         }

@@ -112,6 +112,10 @@ public final class RecordParts {
         noteEnd();
     }
 
+    public long ledMs() {
+        return words.get(LED_MS);
+    }
+
     private long dueLife() {
         return Generations.of(outbox.lastId()) * Epoch.FIRST_LIFE + state.venue.get(VenueTable.ERA);
     }

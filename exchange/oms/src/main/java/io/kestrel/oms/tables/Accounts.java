@@ -141,6 +141,13 @@ public final class Accounts {
         }
     }
 
+    /** Every trader is then told that reports were lost, however few it holds. */
+    public void leapAllDoubted() {
+        for (int slot = 1; slot <= lastSlot(); slot++) {
+            leapIfDoubted(slot, Long.MAX_VALUE);
+        }
+    }
+
     /** For a reader that holds this report and has no login. Unless the numbers leap, the doubt stays for others. */
     public void leapIfDoubted(int slot, long heldReport) {
         if (has(slot, IN_DOUBT | OTHERS_IN_DOUBT) && heldReport > detail(slot, LAST_SURE_REPORT)) {

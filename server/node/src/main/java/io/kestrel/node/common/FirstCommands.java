@@ -55,6 +55,9 @@ public record FirstCommands(CommonParts node, Program program) {
             steps.add(new LogCommand.MarkDateGuessed());
         }
         steps.add(new LogCommand.StartEra(era, List.of(), preparation.claims()));
+        if (preparation.isForked()) {
+            steps.add(new LogCommand.DoubtAllReports());
+        }
         return steps;
     }
 

@@ -31,6 +31,7 @@ public final class Preparation {
     /**
      * @param term the node's when the last part came
      * @param publishedBy the key that gave those tails, if any has
+     * @param forked see {@link NodeMessage.KeepRevoked}
      */
     record Stored(
             long term,
@@ -38,14 +39,15 @@ public final class Preparation {
             List<Identity> publishedBy,
             List<LogCommand.Revoke> revocations,
             @Since(6) List<LostExchange> exchanges,
-            @Since(6) List<Identity> claims) {}
+            @Since(6) List<Identity> claims,
+            @Since(8) boolean forked) {}
 
     private static final Envelope<Stored> ENVELOPE = new Envelope<>(Stored.class);
 
     private final Platform platform;
     private final Disk disk;
     private final Handovers handovers;
-    private Stored stored = new Stored(INCOMPLETE, List.of(), List.of(), List.of(), List.of(), List.of());
+    private Stored stored = new Stored(INCOMPLETE, List.of(), List.of(), List.of(), List.of(), List.of(), false);
     private @Nullable Worker worker;
 
     /** A damaged or unreadable file counts as none, so the node is then not the first to lead. */
@@ -84,7 +86,8 @@ public final class Preparation {
                         .filter(revoke -> !keys.contains(revoke.by()))
                         .toList(),
                 untrusted ? List.of() : stored.exchanges,
-                untrusted ? List.of() : stored.claims);
+                untrusted ? List.of() : stored.claims,
+                stored.forked);
     }
 
     /** The tails from which the group's output goes on, if it is behind them. */
@@ -100,6 +103,10 @@ public final class Preparation {
         return stored.claims;
     }
 
+    boolean isForked() {
+        return stored.forked;
+    }
+
     List<LogCommand.Revoke> revocations() {
         return stored.revocations;
     }
@@ -113,21 +120,31 @@ public final class Preparation {
                         List.of(by),
                         stored.revocations,
                         given.exchanges(),
-                        given.claims()),
+                        given.claims(),
+                        stored.forked),
                 durable);
     }
 
     /** The last part. An earlier admission may have seen keys that this one has not. */
-    void keepRevoked(long term, Identity by, List<Identity> keys, Runnable durable) {
+    void keepRevoked(long term, Identity by, NodeMessage.KeepRevoked given, Runnable durable) {
         Set<Identity> seen = new HashSet<>();
         List<LogCommand.Revoke> all = Stream.concat(
-                        keys.stream().map(key -> new LogCommand.Revoke(by, key)), stored.revocations.stream())
+                        given.keys().stream().map(key -> new LogCommand.Revoke(by, key)), stored.revocations.stream())
                 .filter(revoke -> Identity.isSubject(revoke.key().subject()) && seen.add(revoke.key()))
                 .toList();
-        store(new Stored(term, stored.published, stored.publishedBy, all, stored.exchanges, stored.claims), () -> {
-            handovers.setPreparedIn(term);
-            durable.run();
-        });
+        store(
+                new Stored(
+                        term,
+                        stored.published,
+                        stored.publishedBy,
+                        all,
+                        stored.exchanges,
+                        stored.claims,
+                        given.forked()),
+                () -> {
+                    handovers.setPreparedIn(term);
+                    durable.run();
+                });
     }
 
     private void store(Stored next, Runnable durable) {

@@ -97,7 +97,7 @@ public final class Upkeep {
         } else if (request instanceof NodeMessage.GoOnFrom) {
             refusal = "only order management can give up what it has published, and only its changes";
         } else if (request instanceof NodeMessage.KeepRevoked keep) {
-            preparation.keepRevoked(replica.term(), session.link.identity(), keep.keys(), () -> reply.accept(NOTHING));
+            preparation.keepRevoked(replica.term(), session.link.identity(), keep, () -> reply.accept(NOTHING));
         } else if (!replica.isLeading()) {
             refusal = replica.name() + " is not the leader";
         } else if (request instanceof NodeMessage.HoldInput hold) {

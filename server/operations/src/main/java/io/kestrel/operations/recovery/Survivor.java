@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,10 @@ public final class Survivor {
     private List<NodeStatus.Input> givenUp = List.of();
 
     private LostExchanges exchanges;
+    private RecordedTails recorded = new RecordedTails();
+
+    /** The members whose logs end in entries that a later leader has replaced. */
+    private final Set<String> forked = new HashSet<>();
 
     /** The keys that the rest of the cluster knows to be revoked. */
     private final Set<Identity> revoked = new LinkedHashSet<>();
@@ -104,12 +109,26 @@ public final class Survivor {
             Rehearsal.Findings findings = rehearse(cluster, member.name(), tails());
             findings.bans().forEach(this::keep);
             agrees = agrees(findings);
+            if (agrees) {
+                noteFork(member.name(), findings);
+            }
         }
         if (!agrees) {
             report.accept(member.name() + " will not lead: its log gives other messages than were published."
                     + " If no leader is elected, stop it and empty its folder");
         }
         return agrees;
+    }
+
+    /** Its last reports have numbers under which traders may hold others, so holding no more of them proves nothing. */
+    private void noteFork(String member, Rehearsal.Findings findings) {
+        if (Streams.kind(group).equals("oms")
+                && recorded.forksFrom(Streams.source(group), findings)
+                && forked.add(member)) {
+            report.accept(member
+                    + "'s log ends in entries that a later leader has replaced. If it leads, they take effect, and every trader of "
+                    + group + " is told that reports were lost.");
+        }
     }
 
     private boolean agrees(Rehearsal.Findings member) {
@@ -132,6 +151,7 @@ public final class Survivor {
             requireNoBetterMember(status, node.status(CALL));
             Witnesses witnesses = new Witnesses(cluster, name, readsStandby, lost, report);
             others.putAll(witnesses.ask(status));
+            recorded = witnesses.recorded();
             Positions own = requireNothingMissing(status, witnesses);
             if (Streams.kind(group).equals("oms")) {
                 lostChanges(own).forEach(change -> report.accept("WILL BE LOST: " + change));
@@ -193,7 +213,7 @@ public final class Survivor {
         if (!givenUp.isEmpty() || !exchanges.all().isEmpty() || !claims.isEmpty()) {
             node.control(call -> new NodeMessage.GoOnFrom(call, givenUp, exchanges.all(), List.copyOf(claims)), CALL);
         }
-        node.control(call -> new NodeMessage.KeepRevoked(call, List.copyOf(revoked)), CALL);
+        node.control(call -> new NodeMessage.KeepRevoked(call, List.copyOf(revoked), forked.contains(member)), CALL);
     }
 
     /** A majority that is admitted elects among itself, and would overwrite a longer log outside it. */
@@ -358,6 +378,7 @@ public final class Survivor {
         }
         report.accept(name + " holds every order, result and trade that " + String.join(", ", others.keySet())
                 + " have had from " + group);
+        noteFork(name, own);
         return own.positions();
     }
 

@@ -22,6 +22,7 @@ import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
 import io.kestrel.requests.Matched;
+import io.kestrel.requests.RecordTail;
 import io.kestrel.requests.RequestSource;
 import io.kestrel.stream.Positions;
 import io.kestrel.stream.apply.Rehearsal;
@@ -49,7 +50,7 @@ final class Witnesses {
     private final Consumer<String> report;
     private final Map<String, Positions> others = new TreeMap<>();
     private final List<KeyBans> bans = new ArrayList<>();
-    private final RecordedMatches recorded = new RecordedMatches();
+    private final RecordedTails recorded = new RecordedTails();
 
     /** Of the members of groups without a leader. */
     private final Map<String, Long> sequences = new TreeMap<>();
@@ -66,6 +67,10 @@ final class Witnesses {
         this.name = survivor;
         this.group = cluster.config().node(survivor).group();
         this.report = report;
+    }
+
+    RecordedTails recorded() {
+        return recorded;
     }
 
     /** What each holds, by the name to give in a message. */
@@ -222,14 +227,14 @@ final class Witnesses {
     /** A ledger that has just started gets time to find its files. */
     private void askRecord(ClusterStatus status, String ledger, int oms, RequestSource copy) throws IOException {
         var held = new Recorded.Point(cluster.config().generation() * Epoch.FIRST_LIFE, committedRequests(status, oms));
-        Optional<Map<Integer, Matched>> shown = Await.value(LOADING, () -> {
+        Optional<RecordTail> shown = Await.value(LOADING, () -> {
             try {
-                return Optional.of(Matched.beyond(copy, held));
+                return Optional.of(RecordTail.of(copy, held));
             } catch (KestrelException e) {
                 return Optional.empty();
             }
         });
-        recorded.add(ledger, shown.orElseGet(() -> Matched.beyond(copy, held)));
+        recorded.add(ledger, oms, shown.orElseGet(() -> RecordTail.of(copy, held)));
     }
 
     /** The record need not be read through this ID, as a member that is compared anyway has applied it. */
