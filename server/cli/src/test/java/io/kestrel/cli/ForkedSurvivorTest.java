@@ -24,9 +24,12 @@ class ForkedSurvivorTest {
             throws Exception {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
             Disks disks = new Disks(local, dir);
-            Path shared = disks.copyOf(OMS);
             local.ok("stop gateway-2");
+            // So it records nothing of the survivor's branch.
             local.ok("stop ledger-1");
+            Path shared = disks.copyOfStopped(OMS);
+            local.ok("start " + OMS);
+            local.leaderOf("oms-1");
             assertThat(buy(local, 1, 1)).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
             Path survivor = disks.copyOfStopped(OMS);
             local.ok("stop gateway-1");
