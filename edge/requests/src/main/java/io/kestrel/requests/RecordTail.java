@@ -20,8 +20,14 @@ public record RecordTail(Map<Integer, Matched> matched, List<Recorded.Led> leade
     public static RecordTail of(RequestSource copy, Point held) {
         var tail = new RecordTail(new TreeMap<>(), new ArrayList<>());
         var record = new RequestRecord(List.of(copy));
-        for (Part part : RequestRecord.partsOf(copy, held, 0)) {
-            if (part.lastId() > held.id()) {
+        List<Part> parts = RequestRecord.partsOf(copy, new Point(held.life(), 0), 0);
+        for (Part part : parts) {
+            boolean isBeyond = part.lastId() > held.id();
+            // A log that has missed an admission may have applied other messages under these IDs.
+            if (isBeyond || part.equals(parts.get(parts.size() - 1))) {
+                tail.leaders.addAll(record.describe(part).leaders());
+            }
+            if (isBeyond) {
                 var stretch = new Stretch(List.of(part));
                 record.scan(
                         stretch,
@@ -34,7 +40,6 @@ public record RecordTail(Map<Integer, Matched> matched, List<Recorded.Led> leade
                         Question.Filter.ALL,
                         row -> tail.note(
                                 Results.MATCHING_GROUP.of(row), Results.SEQUENCE.of(row), Results.RESULT_ID.of(row)));
-                tail.leaders.addAll(record.describe(part).leaders());
             }
         }
         return tail;
