@@ -23,6 +23,7 @@ An unread ledger counted as one at ID 0. The bus's tail stood in for its sender'
 | CSV in the evidence, as first designed | Only the planner knows where the bus ends, and which folder goes furthest. So the evidence has blocks, and the planner writes one file a stream |
 | Demand `--lost` for an empty or damaged folder | Such a folder has been read, and counts as one that has lost data. The command reports it, since it may be a disk that is not mounted |
 | Fail on an entry that cannot be applied | It may be the reason for the restore. The first version failed there, and no flag helped. The replay now stops, keeps what it has, and proves no end |
+| Stop at a damaged entry | A model that tested this found that it hid the revocations behind it. Those need no state, so `Salvage` takes them from every sound entry. A claim does need the state, and stays hidden |
 | Count a member that is named lost like an empty one | Hiding the only current folder would then give a proof to two old ones |
 | Take the latest date of all folders | One that is behind may have a false date that `set-time` has corrected. Each group's latest log gives its date |
 | Let other hosts' evidence prove a generation | It may be from before a later restore. It only rules numbers out |
@@ -39,6 +40,8 @@ An unread ledger counted as one at ID 0. The bus's tail stood in for its sender'
 
 ## What is left
 
-Old copies of a majority of order management, after a reboot, still pass for whole if matching, the bus and every ledger are no newer.
+Old copies of a majority of order management, after a reboot, still pass for whole if matching, the bus and every ledger are no newer. So do their logs if they are cut short, which looks like a torn last write.
+
+The running bus's own list of revoked keys is not read, only its streams. That matters if order management and matching are both lost, and `changes-1` was stuck while the bus had a leader.
 
 **Tests.** `VerdictTest` reads every subset of drawn logs. `RestoreInventoryTest` and `ContainersTest` use real processes.

@@ -37,6 +37,7 @@ public enum Feature {
     KEEPING_FUTURE_IDS(8, "remembering an ID until its date has come"),
     RECORDING_SET_DATES(8, "recording where the date was set"),
     RECEIVERS_PRESSURE(8, "logging a receiver's pressure apart from the group's own"),
+    REPEATING_CEILINGS(8, "telling a group that has lost receipts the price ceilings again"),
     ;
 
     private final int since;

@@ -9,9 +9,12 @@ import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Phase;
 import io.kestrel.protocol.Position;
+import io.kestrel.protocol.Report;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Settings;
 import io.kestrel.protocol.Sizes;
 import io.kestrel.protocol.Submission;
+import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.TradingState;
 import io.kestrel.protocol.machine.Directive;
 import io.kestrel.protocol.machine.LostExchange;
@@ -108,6 +111,30 @@ class LostSettingsTest {
         survivor.apply(new OmsChange.SetTrading(instrument, TradingState.OPEN));
         exchange.drain();
         assertTheQuoteTrades();
+    }
+
+    @Test
+    void aSurvivorLearnsAgainHowMuchAMarketBuyMayCost() {
+        TestOms survivor = survivorAfter(2, each -> {
+            quote(each);
+            each.groups.get(0).apply(new OmsChange.SetBand(1, 1_000, 10));
+            each.drain();
+        });
+        oms(1).apply(new OmsChange.SetBand(1, 1_000, 1_000));
+        exchange.fundedDesk(3, 1_000, 0).sell(1, 1_000, 1);
+        exchange.drain();
+
+        admit(survivor);
+
+        TradingDesk buyer = exchange.fundedDesk(2, 10_000, Submission.TAKE_OVER);
+        Request buy = buyer.order(1, true, 0, 1);
+        buy.options = Request.MARKET;
+        buy.tif = TimeInForce.IOC;
+        buyer.send(buy);
+        exchange.drain();
+        assertThat(buyer.reports(Report.Kind.FILL, Report.Kind.CANCELLED))
+                .singleElement()
+                .matches(report -> report.kind == Report.Kind.FILL && report.price == 1_000, "a fill");
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.kestrel.operations.Cluster;
 import io.kestrel.operations.recovery.Backup;
 import io.kestrel.operations.recovery.Manifest;
 import io.kestrel.operations.recovery.Plan;
+import io.kestrel.platform.Identity;
 import io.kestrel.platform.real.disk.FileDisk;
 import io.kestrel.platform.real.disk.SharedScratchpad;
 import io.kestrel.protocol.Cutoff;
@@ -17,10 +18,12 @@ import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.Outcome;
 import io.kestrel.replication.folder.StoppedFolder;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -250,6 +253,39 @@ class RestoreInventoryTest {
             local.run(lossy).failedWith(1, "add --lost ledger-2.");
 
             assertThat(local.ok(lossy + " --lost ledger-2")).anyMatch(line -> line.startsWith("ledger-2 is left out"));
+        }
+    }
+
+    @Test
+    void aDamagedEntryHidesNoLaterRevocationAndAMissingLogIsNamed() throws IOException {
+        try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
+            orderAfterABackup(local);
+            local.ok("stop bus-1-a");
+            local.ok(payout(1));
+            local.ok("revoke trade 1 --serial 1");
+            local.ok("down");
+            try (Cluster cluster = local.open()) {
+                SharedScratchpad.delete(cluster.config().id(), "matching-1-a");
+            }
+            for (Path log : logsOf(local, "matching-1-a")) {
+                Files.delete(log);
+            }
+            for (Path log : logsOf(local, "oms-1-a")) {
+                String bytes = Files.readString(log, StandardCharsets.ISO_8859_1);
+                Files.writeString(log, bytes.replace("payout-1", "damaged!"), StandardCharsets.ISO_8859_1);
+            }
+
+            assertThat(String.join("\n", local.ok(restore() + " --accept-data-loss --bus-lost")))
+                    .contains("oms-1-a: generation 1", "no log follows its snapshot");
+
+            assertThat(planOf(local).revoked()).extracting(Identity::subject).containsExactly("1");
+        }
+    }
+
+    private static List<Path> logsOf(TestCluster local, String node) throws IOException {
+        try (Stream<Path> files = Files.list(local.process(node).node().dataDir())) {
+            return files.filter(file -> file.getFileName().toString().startsWith("log-"))
+                    .toList();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.operations.recovery;
 
+import io.kestrel.replication.log.Salvage;
+
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Ledgers;
@@ -8,15 +10,19 @@ import io.kestrel.node.Node;
 import io.kestrel.operations.Cluster;
 import io.kestrel.operations.process.NodeProcess;
 import io.kestrel.platform.Disk;
+import io.kestrel.platform.Identity;
+import io.kestrel.platform.MalformedException;
 import io.kestrel.platform.real.disk.FileDisk;
 import io.kestrel.platform.real.disk.SharedScratchpad;
 import io.kestrel.protocol.Block;
 import io.kestrel.protocol.KeyBans;
 import io.kestrel.protocol.OmsCall;
+import io.kestrel.protocol.OmsChange;
 import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.ReplicaSettings;
 import io.kestrel.replication.folder.StoppedFolder;
+import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Positions;
 import io.kestrel.stream.apply.Understudy;
@@ -27,10 +33,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +49,8 @@ import java.util.stream.Stream;
  * folder is enough. Each takes as much time and memory as its node's start.
  */
 public final class FolderReader {
+    private static final Positions NOWHERE = new Positions(List.of(), List.of(), List.of(), 0);
+
     private final Cluster cluster;
     private final Backup backup;
     private final Map<String, LostRefusals.Saved> savedByGroup = new HashMap<>();
@@ -110,7 +120,7 @@ public final class FolderReader {
                 String owner = new SiteFolders(cluster).isOutdated(node) ? "" : ownerOf(node);
                 long generation = GenerationSearch.ofStamp(cluster, owner);
                 evidence = generation == 0
-                        ? nothingIn(node, 0, StoppedFolder.Summary.EMPTY)
+                        ? evidenceOf(node, 0, StoppedFolder.Summary.EMPTY, NOWHERE, Evidence.Answers.NONE, List.of())
                         : replay(node, generation, settingsOf(node, owner), draft);
             } catch (UncheckedIOException ofTheDraft) {
                 throw ofTheDraft.getCause();
@@ -178,19 +188,16 @@ public final class FolderReader {
                                 state.apply(index, timeMs, command);
                                 state.takeOutput(taker);
                             });
-            if (log.lastIndex() == 0) {
-                return nothingIn(node, generation, log);
-            }
-            Positions now = state.positions();
-            return new Evidence(
-                    cluster.config().id(),
-                    backup.manifest().timeMs(),
-                    group,
-                    node.name(),
+            Positions now = log.lastIndex() == 0 ? NOWHERE : state.positions();
+            Evidence.Answers answers = ofOms && log.lastIndex() > 0
+                    ? answersOf(state.machine(), now, generation, refusals)
+                    : Evidence.Answers.NONE;
+            return evidenceOf(
+                    node,
                     generation,
                     log,
                     now,
-                    ofOms ? answersOf(state.machine(), now, generation, refusals) : Evidence.Answers.NONE,
+                    log.standing() == StoppedFolder.Standing.LOST_DATA ? withSalvage(answers, disk, ofOms) : answers,
                     draft.ranges());
         } finally {
             state.machine().discard();
@@ -240,7 +247,38 @@ public final class FolderReader {
                 List.of(((OmsReply.Capacities) ask.apply(new OmsCall.GetCapacities())).memory()));
     }
 
-    private Evidence nothingIn(NodeConfig node, long generation, StoppedFolder.Summary log) {
+    /** A revocation needs no state, so it counts even if damage keeps it from being applied. */
+    private static Evidence.Answers withSalvage(Evidence.Answers answers, Disk disk, boolean ofOms) throws IOException {
+        Set<Identity> revoked = new LinkedHashSet<>(answers.bans().revoked());
+        new Salvage(disk).forEachCommand(bytes -> {
+            try {
+                LogCommand command = LogCommand.CODEC.decode(bytes);
+                if (command instanceof LogCommand.Revoke revoke) {
+                    revoked.add(revoke.key());
+                } else if (ofOms
+                        && command instanceof LogCommand.Call call
+                        && OmsCall.CODEC.decode(call.body()) instanceof OmsCall.Admin admin
+                        && admin.change() instanceof OmsChange.Revoke revoke) {
+                    revoked.add(revoke.key());
+                }
+            } catch (MalformedException ignored) {
+                // It may be the entry that could not be applied.
+            }
+        });
+        return new Evidence.Answers(
+                new KeyBans(List.copyOf(revoked), answers.bans().claims()),
+                answers.closedMs(),
+                answers.sinceBackup(),
+                answers.groups());
+    }
+
+    private Evidence evidenceOf(
+            NodeConfig node,
+            long generation,
+            StoppedFolder.Summary log,
+            Positions positions,
+            Evidence.Answers answers,
+            List<Evidence.Range> messages) {
         return new Evidence(
                 cluster.config().id(),
                 backup.manifest().timeMs(),
@@ -248,9 +286,9 @@ public final class FolderReader {
                 node.name(),
                 generation,
                 log,
-                new Positions(List.of(), List.of(), List.of(), 0),
-                Evidence.Answers.NONE,
-                List.of());
+                positions,
+                answers,
+                messages);
     }
 
     private LostRefusals.Saved saved(String group) throws IOException {
