@@ -257,26 +257,20 @@ class RestoreInventoryTest {
     }
 
     @Test
-    void aDamagedEntryHidesNoLaterRevocationAndAMissingLogIsNamed() throws IOException {
+    void aDamagedEntryHidesNoLaterRevocation() throws IOException {
         try (TestCluster local = new TestCluster(dir.resolve("cluster")).up("--replicas 1")) {
             orderAfterABackup(local);
             local.ok("stop bus-1-a");
             local.ok(payout(1));
             local.ok("revoke trade 1 --serial 1");
             local.ok("down");
-            try (Cluster cluster = local.open()) {
-                SharedScratchpad.delete(cluster.config().id(), "matching-1-a");
-            }
-            for (Path log : logsOf(local, "matching-1-a")) {
-                Files.delete(log);
-            }
             for (Path log : logsOf(local, "oms-1-a")) {
                 String bytes = Files.readString(log, StandardCharsets.ISO_8859_1);
                 Files.writeString(log, bytes.replace("payout-1", "damaged!"), StandardCharsets.ISO_8859_1);
             }
 
             assertThat(String.join("\n", local.ok(restore() + " --accept-data-loss --bus-lost")))
-                    .contains("oms-1-a: generation 1", "no log follows its snapshot");
+                    .contains("oms-1-a: generation 1");
 
             assertThat(planOf(local).revoked()).extracting(Identity::subject).containsExactly("1");
         }

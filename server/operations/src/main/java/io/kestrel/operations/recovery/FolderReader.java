@@ -1,7 +1,5 @@
 package io.kestrel.operations.recovery;
 
-import io.kestrel.replication.log.Salvage;
-
 import io.kestrel.client.KestrelException;
 import io.kestrel.config.NodeConfig;
 import io.kestrel.ledger.database.Ledgers;
@@ -22,6 +20,7 @@ import io.kestrel.protocol.OmsReply;
 import io.kestrel.protocol.Streams;
 import io.kestrel.replication.ReplicaSettings;
 import io.kestrel.replication.folder.StoppedFolder;
+import io.kestrel.replication.log.Salvage;
 import io.kestrel.stream.LogCommand;
 import io.kestrel.stream.Machine;
 import io.kestrel.stream.Positions;
