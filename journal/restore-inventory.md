@@ -40,7 +40,7 @@ An unread ledger counted as one at ID 0. The bus's tail stood in for its sender'
 
 ## What is left
 
-Old copies of a majority of order management, after a reboot, still pass for whole if matching, the bus and every ledger are no newer. So do their logs if they are cut short, which looks like a torn last write.
+Old copies of a majority of order management, after a reboot, still pass for whole if matching, the bus and every ledger are no newer. So do their logs if they are cut short or missing, which a start cannot tell from an old copy either.
 
 The running bus's own list of revoked keys is not read, only its streams. That matters if order management and matching are both lost, and `changes-1` was stuck while the bus had a leader.
 

@@ -270,7 +270,7 @@ class RestoreInventoryTest {
             }
 
             assertThat(String.join("\n", local.ok(restore() + " --accept-data-loss --bus-lost")))
-                    .contains("oms-1-a: generation 1");
+                    .containsPattern("oms-1-a: .*it has lost data");
 
             assertThat(planOf(local).revoked()).extracting(Identity::subject).containsExactly("1");
         }

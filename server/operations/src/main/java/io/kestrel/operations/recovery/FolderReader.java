@@ -88,7 +88,8 @@ public final class FolderReader {
                 + (folder.generation() == 0
                         ? "its folder is empty"
                         : "generation " + folder.generation() + ", entry " + log.lastIndex()
-                                + (log.damage().isEmpty() ? "" : "; " + log.damage()));
+                                + (log.standing() == StoppedFolder.Standing.LOST_DATA ? "; it has lost data" : "")
+                                + (log.damage().isEmpty() ? "" : ": " + log.damage()));
     }
 
     List<NodeConfig> localNodes() throws IOException {

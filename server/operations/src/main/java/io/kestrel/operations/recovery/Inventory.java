@@ -14,6 +14,7 @@ import io.kestrel.protocol.Epoch;
 import io.kestrel.protocol.Member;
 import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Streams;
+import io.kestrel.replication.folder.StoppedFolder;
 import io.kestrel.requests.Reach;
 import io.kestrel.requests.RequestSource;
 import java.io.Closeable;
@@ -148,8 +149,7 @@ final class Inventory implements Closeable {
                         emptyLedgers.stream().map(ledger -> ledger + ": it has no database"),
                         damage.stream(),
                         folders.values().stream()
-                                .filter(folder -> folder.generation() == 0
-                                        || !folder.log().damage().isEmpty())
+                                .filter(folder -> folder.log().standing() == StoppedFolder.Standing.LOST_DATA)
                                 .map(FolderReader::describe))
                 .flatMap(lines -> lines)
                 .toList();
