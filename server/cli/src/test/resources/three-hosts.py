@@ -67,7 +67,9 @@ def bus_lost() -> None:
     """Only the ledgers on the hosts that do not plan show the revocation."""
     everywhere("stop", named("ledger", hosts=range(1, 2)))
     repeat(1, "revoke trade 1 --serial 1")
-    while not has_posted_a_revocation(named("ledger")[-1]):
+    end = time.monotonic() + 120
+    while not has_posted_a_revocation(named("ledger", hosts=range(2, 3))[0]):
+        assert time.monotonic() < end, "no ledger has posted the revocation"
         time.sleep(0.1)
     on_every_host(lambda host: kestrel(host, "down"))
     for node in named("oms", "matching", "bus"):
