@@ -1,6 +1,6 @@
 # admission-1: after a deposed leader was forced, a trader got its fill twice
 
-Found by the model that fixed [anvil-4](bug-anvil-4-second-admission-lost-reports.md), while it looked for ways to wrong books after a forced admission, and shown on 0.7.0. Order management's leader was cut off with two refusals that were
+Found by the model that looked into [anvil-4](bug-anvil-4-second-admission-lost-reports.md), while it looked for ways to wrong books after a forced admission, and shown on 0.7.0. Order management's leader was cut off with two refusals that were
 never committed. The others elected, and in a bus outage the trader got a fill as report 2, from an account of another group. They lost their disks, and the former leader was forced. Its reports 2 and 3 were the refusals.
 The trader resumed after 2, and got a refusal and then the same fill as report 4, with no word of a loss.
 

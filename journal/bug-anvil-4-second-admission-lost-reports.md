@@ -5,8 +5,8 @@ The search for a cause without that warning found [admission-1](bug-admission-1-
 
 **Cause.** An account had one last sure report. After a clean resumption it stays, for other programs that may hold reports which the first admission lost. The second admission then judged the client that had resumed by that old mark too.
 
-**Fix.** Under the eighth rules, an admission gives the last client a mark of its own. Others keep the old one.
+**Open.** An admission should give the last client a mark of its own, while others keep the old one. That needs a feature of the rules, and is not built.
 
-**Left.** A WebSocket logon without `client` is a new program each time. Nothing shows whether its report 2 is from before the first admission or after it, so it is told of a loss once, with or without a second admission. The finder's script is such a trader.
+That would not help a WebSocket logon without `client`, which is a new program each time. Nothing shows whether its report 2 is from before the first admission or after it, so it is told of a loss once, with or without a second admission. The finder's script is such a trader.
 
-**Test.** `DoubtedReportsTest.theLastClientIsJudgedByTheLatestAdmission`.
+**Test.** `DoubtedReportsTest.theLastClientIsJudgedByTheLatestAdmission`, which is expected to fail.

@@ -6,6 +6,8 @@ import io.kestrel.protocol.Action;
 import io.kestrel.protocol.Eras;
 import io.kestrel.protocol.Report;
 import io.kestrel.protocol.Submission;
+import io.kestrel.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,10 +22,7 @@ class DoubtedReportsTest {
     void aSecondProgramThatMayHoldLostReportsIsToldOnce(int rules, boolean leaps) {
         TestOms oms = Exchange.underRules(rules, 1, 1, 3).groupOf(1);
         refuse(oms, resume(oms, ANN + 1, 0).session, 1);
-        oms.machine.startEra(7, oms.timeMs);
-        while (oms.machine.isPaused()) {
-            oms.machine.resume();
-        }
+        force(oms, 7);
 
         Report first = resume(oms, ANN + 2, 1);
         assertThat(first.lastReport).isEqualTo(1);
@@ -34,6 +33,28 @@ class DoubtedReportsTest {
         assertThat(Eras.hasLeapt(2, second.lastReport)).isEqualTo(leaps);
         refuse(oms, second.session, 3);
         assertThat(resume(oms, CAROL + 1, second.lastReport + 1).lastReport).isEqualTo(second.lastReport + 1);
+    }
+
+    @Test
+    void theLastClientIsJudgedByTheLatestAdmission() {
+        TestOms oms = Exchange.underRules(8, 1, 1, 3).groupOf(1);
+        refuse(oms, resume(oms, ANN + 1, 0).session, 1);
+        force(oms, 7);
+        refuse(oms, resume(oms, ANN + 2, 1).session, 2);
+        force(oms, 8);
+        long lastReport = resume(oms, ANN + 3, 2).lastReport;
+
+        KnownBug.expectFailure(
+                "anvil-4",
+                "its last report",
+                () -> assertThat(lastReport).as("its last report").isEqualTo(2));
+    }
+
+    private static void force(TestOms oms, long era) {
+        oms.machine.startEra(era, oms.timeMs);
+        while (oms.machine.isPaused()) {
+            oms.machine.resume();
+        }
     }
 
     private static void refuse(TestOms oms, long session, long request) {
