@@ -7,7 +7,8 @@ Found by a model that tested 0.7.0 on small real disks.
 **Cause.** Any `IOException` in a write of the log, or at a start, cleared the witness. That is needed only after a failed sync, when Linux goes on showing bytes that the disk lacks, and the next sync succeeds.
 
 **Fix.** A failed sync has a type of its own, `Disk.FailedSync`, and only that clears the witness. After any other error the next start reads the disk and compares it with the witness, as it always does. That also covers too many open files.
-The log is written past the page cache, so a write of it that fails leaves nothing false there.
+We first let no failed write of the log count, since it goes past the page cache. A model that tested the fix pointed out that some file systems fall back to the cache. The log's writes sync by themselves,
+so one that fails now counts as a failed sync, unless the file could not grow to hold it. No test makes a real sync fail. On a file system that needs room even to overwrite, a full disk can still cost the vote.
 
 | Option that lost | Why |
 | --- | --- |

@@ -22,6 +22,7 @@ final class DirectFile implements Disk.Appender {
 
     private final FileChannel channel;
     private final int blockBytes;
+    private final boolean synced;
     private final byte[] zeros;
 
     /** The bytes of the last block, which the next append writes again. */
@@ -32,6 +33,7 @@ final class DirectFile implements Disk.Appender {
     /** {@code blockBytes} is a power of two. If {@code synced}, every write is. */
     DirectFile(Path path, int blockBytes, boolean synced) throws IOException {
         this.blockBytes = blockBytes;
+        this.synced = synced;
         zeros = new byte[blockBytes];
         tail = ByteBuffer.allocate(blockBytes).limit(0);
         channel = FileChannel.open(path, synced ? Set.of(CREATE, WRITE, DIRECT, DSYNC) : Set.of(CREATE, WRITE, DIRECT));
@@ -52,9 +54,18 @@ final class DirectFile implements Disk.Appender {
             tail.clear().put(stage.slice(whole, stage.position() - whole)).flip();
             stage.put(zeros, 0, -stage.position() & (blockBytes - 1)).flip();
             while (stage.hasRemaining()) {
-                channel.write(stage, blockStart + stage.position());
+                write(stage);
             }
             blockStart += whole;
+        }
+    }
+
+    /** A synced write fails alike whether the file cannot grow or the sync fails. Only the first leaves the file too short. */
+    private void write(ByteBuffer stage) throws IOException {
+        try {
+            channel.write(stage, blockStart + stage.position());
+        } catch (IOException e) {
+            throw synced && channel.size() >= blockStart + stage.limit() ? new Disk.FailedSync(e) : e;
         }
     }
 
