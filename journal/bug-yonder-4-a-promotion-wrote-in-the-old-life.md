@@ -22,7 +22,7 @@ So the lost site's longer part passed for a copy, and a cursor's count of rows p
 **Promotions by 0.7.0.** A life whose last part has results of a later generation takes nothing more from a backup (`OldPromotions`), so none of the three can newly arise there.
 The first plan was a guard where parts are installed. That would keep both parts, and every ledger would either report a difference or copy the other's for ever.
 
-**Left.** Rows that 0.7.0 has already replaced survive only in backups. A ledger that is emptied, and gets such a lost site's backup before it has copied from the others, still spreads that site's part.
+**Left.** Rows that 0.7.0 has already replaced survive only in backups. A ledger that is emptied, and gets such a lost site's backup before it has copied from the others, still spreads that site's part. `RecoveredRecordTest.soDoesOneThatAnEmptiedLedgerGetsFirst` is expected to fail.
 If one result closed two orders of an account, and the lost site's last page ended between them, the second is skipped.
 With several order-management groups, `book --at` now fails for the moments whose results some group settled only in the interim life.
 

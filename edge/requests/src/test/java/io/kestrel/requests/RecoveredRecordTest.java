@@ -16,6 +16,7 @@ import io.kestrel.protocol.Recorded;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TimeInForce;
 import io.kestrel.protocol.Writer;
+import io.kestrel.testkit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -125,6 +126,39 @@ final class RecoveredRecordTest {
 
     @Test
     void theLostSitesBackupLeavesWhatAnEarlierReleasesPromotionWroteInTheOldLife() throws IOException {
+        TestCopy lost = promoteAs070Did();
+        TestCopy kept = copy("kept").catchUp();
+        List<long[]> rows = kept.rows(1, PartTable.RESULTS);
+        assertThat(rows).map(Results.RESULT_ID::of).contains(INTERIM.id() + 1);
+        stop(kept);
+
+        kept = give(lost, "kept");
+
+        assertThat(kept.rows(1, PartTable.RESULTS)).containsExactlyElementsOf(rows);
+    }
+
+    @Test
+    void soDoesOneThatAnEmptiedLedgerGetsFirst() throws IOException {
+        TestCopy lost = promoteAs070Did();
+        TestCopy kept = copy("kept").catchUp();
+        venue.trim(1);
+        stop(lost);
+        new RecordBackup(lost.shelf).giveTo(copy("emptied").shelf);
+
+        kept.curate(
+                9,
+                venue.timeMs,
+                copy("emptied").catchUp(kept.shelf.source()).shelf.source());
+
+        List<long[]> rows = kept.rows(1, PartTable.RESULTS);
+        KnownBug.expectFailure(
+                "yonder-4",
+                "could not find",
+                () -> assertThat(rows).map(Results.RESULT_ID::of).contains(INTERIM.id() + 1));
+    }
+
+    /** A forced admission leaves the same overlap in the old life. Returns the lost site's ledger. */
+    private TestCopy promoteAs070Did() throws IOException {
         venue.held.addAll(List.of("receipts-1-1", "results-1"));
         Map<String, Long> taken = endsOf(ANSWERS);
         send(1, TimeInForce.IOC);
@@ -141,14 +175,7 @@ final class RecoveredRecordTest {
                     deliver(onTheirWay, venue.timeMs);
                 },
                 false);
-        TestCopy kept = copy("kept").catchUp();
-        List<long[]> rows = kept.rows(1, PartTable.RESULTS);
-        assertThat(rows).map(Results.RESULT_ID::of).contains(INTERIM.id() + 1);
-        stop(kept);
-
-        kept = give(lost, "kept");
-
-        assertThat(kept.rows(1, PartTable.RESULTS)).containsExactlyElementsOf(rows);
+        return lost;
     }
 
     /** That release logged the guess before the new life's first command. */

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the data folder of a replica that is not running, and changes nothing. */
 public record StoppedFolder(Disk disk) {
@@ -107,7 +106,7 @@ public record StoppedFolder(Disk disk) {
                 last.index,
                 last.timeMs,
                 last.members.stream().map(Member::name).toList(),
-                last.failure.isEmpty() ? standing(head, log, new Witness(witness).read()) : Standing.LOST_DATA,
+                last.failure.isEmpty() ? standing(head, log, new Witness(witness)) : Standing.LOST_DATA,
                 last.failure.isEmpty() ? log.damage : last.failure);
     }
 
@@ -172,16 +171,17 @@ public record StoppedFolder(Disk disk) {
         }
     }
 
-    private Standing standing(Snapshot snapshot, LogLoader log, Witness.@Nullable Promise promise) throws IOException {
+    private Standing standing(Snapshot snapshot, LogLoader log, Witness witness) throws IOException {
         Ballot ballot = Ballot.read(disk);
-        if (ballot == null || !log.damage.isEmpty()) {
+        Witness.Promise promise = witness.readLast();
+        if (ballot == null
+                || !log.damage.isEmpty()
+                || (promise != null && !StoreLoader.keeps(ballot, snapshot.index(), log::holds, promise))) {
             return Standing.LOST_DATA;
-        } else if (promise == null) {
+        } else if (witness.read() == null) {
             return ballot.lostData() ? Standing.LOST_DATA : Standing.UNPROVED;
         }
-        return StoreLoader.keeps(ballot, snapshot.index(), log::holds, promise)
-                ? Standing.KEPT_PROMISES
-                : Standing.LOST_DATA;
+        return Standing.KEPT_PROMISES;
     }
 
     private static void addMembers(Disk.File segment, List<Members> named) throws IOException {

@@ -56,7 +56,7 @@ public final class StoreLoader {
 
         Witness.Promise promise = witness.read();
         // A loss that is noted only on the disk is forgotten when an old disk is put back again.
-        Witness.Promise last = promise != null ? promise : witness.readRetired();
+        Witness.Promise last = witness.readLast();
         String loss = found == null ? "its data folder is empty or has no ballot" : loader.damage;
         if (found != null && loss.isEmpty() && last != null && !keeps(found, log.baseIndex(), log::has, last)) {
             loss = "its disk is behind what it promised: term " + last.term() + ", entry " + last.lastIndex();

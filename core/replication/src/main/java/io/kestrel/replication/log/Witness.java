@@ -58,9 +58,10 @@ public final class Witness {
         return even == null || (odd != null && odd.serial > even.serial) ? odd : even;
     }
 
-    /** The last promise of a node that has not been admitted since, if it was {@linkplain #retire retired}. */
-    public @Nullable Promise readRetired() {
-        return ENVELOPE.open(new UnsafeBuffer(pad.read()), RETIRED_AT);
+    /** The promise in force, or else one that has been {@linkplain #retire retired}. */
+    public @Nullable Promise readLast() {
+        Promise inForce = read();
+        return inForce != null ? inForce : ENVELOPE.open(new UnsafeBuffer(pad.read()), RETIRED_AT);
     }
 
     /** From now on a promise admits no disk, but still shows any disk that lacks it to be old. */

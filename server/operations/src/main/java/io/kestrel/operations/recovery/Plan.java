@@ -53,44 +53,6 @@ public record Plan(
     /** An earlier release would not look at the folders and ledgers that the plan has not read. */
     private static final int FORMAT = 3;
 
-    /** For a plan that reads no ledger. */
-    public Plan(
-            String cluster,
-            long backupTimeMs,
-            long generation,
-            boolean busLost,
-            List<Tail> tails,
-            List<Identity> revoked,
-            long timeMs,
-            List<Tail> busTails,
-            List<Folder> folders,
-            List<Identity> claims,
-            boolean readsStandby,
-            boolean recordUnproved,
-            List<RecordEnd> recordEnds,
-            List<Cutoff.Range> cutoff,
-            long closedMs) {
-        this(
-                cluster,
-                backupTimeMs,
-                generation,
-                busLost,
-                tails,
-                revoked,
-                timeMs,
-                busTails,
-                folders,
-                claims,
-                readsStandby,
-                recordUnproved,
-                recordEnds,
-                cutoff,
-                closedMs,
-                List.of(),
-                List.of(),
-                0);
-    }
-
     /** The last ID that the backup or a ledger has of a stream. */
     public record RecordEnd(String stream, long id) {}
 

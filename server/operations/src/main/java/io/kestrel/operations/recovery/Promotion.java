@@ -167,7 +167,10 @@ public final class Promotion {
                         false,
                         List.of(),
                         cut.cutoff(Ledgers.streams(config), generation).ranges(),
-                        cut.closedMs())
+                        cut.closedMs(),
+                        List.of(),
+                        List.of(),
+                        cut.latestMs())
                 .write(folder.resolve("plan"));
         writeReport(cut, folder, next);
     }
