@@ -235,6 +235,51 @@ class SharedAccountsTest {
     }
 
     @Test
+    void aNumberedOrderFromAFastClockIsNotEnteredAgainWhenItsDateHasCome() {
+        SharedRequest order = placeByNumber(1, 12_000);
+        pass(9_000);
+
+        assertThat(phone.send(order).code()).isEqualTo("too_old");
+    }
+
+    @Test
+    void aNumberedOrdersIdFromTheFarFutureLocksNobodyOut() {
+        SharedRequest order = placeByNumber(1, 1_000_000_000);
+
+        assertThat(phone.send(phone.cancel(order.id())).code()).isEqualTo("pending");
+    }
+
+    @Test
+    void aNumberedOrderOfEarlierRulesIsFoundBehindASharedOne() {
+        Exchange before = Exchange.underRules(7, 1, 1, 1);
+        TestOms older = before.groupOf(1);
+        TradingDesk desk = before.fundedDesk(1, 1_000, 0);
+        SharedTrader trader = new SharedTrader(older, 1);
+        older.apply(new OmsChange.SetShared(1, true, false));
+        trader.send(trader.buy(10, 1));
+        older.apply(new OmsChange.SetShared(1, false, false));
+        RequestId id = trader.buy(10, 1).id();
+        desk.logIn(Submission.TAKE_OVER);
+        Request named = desk.order(1, true, 10, 1);
+        named.clientOrderId = id.toString();
+        // The shared order has the desk's first number.
+        desk.buy(1, 10, 1);
+        desk.send(named);
+        older.apply(new OmsChange.SetShared(1, true, false));
+        before.drain();
+        assertThat(desk.openOrders()).containsExactly(1L, 2L);
+        older.startRules(8);
+        older.timeMs++;
+
+        assertThat(trader.lookUp(id).open()).hasSize(1);
+        trader.send(trader.cancel(id));
+        before.drain();
+
+        assertThat(desk.openOrders()).containsExactly(1L);
+        assertThat(trader.lookUp(id).mayBeNumbered()).isTrue();
+    }
+
+    @Test
     void aNumberedOrderBehindTooManyOthersIsNotCalledClosed() {
         SharedRequest last = placeByNumber(NumberedOrders.MOST_READ);
 
@@ -245,9 +290,13 @@ class SharedAccountsTest {
 
     /** Returns the last of them, as a shared request. */
     private SharedRequest placeByNumber(int orders) {
+        return placeByNumber(orders, 0);
+    }
+
+    private SharedRequest placeByNumber(int orders, long aheadMs) {
         oms.apply(new OmsChange.SetShared(1, false, false));
         numbered.logIn(Submission.TAKE_OVER);
-        SharedRequest last = phone.buy(10, 1);
+        SharedRequest last = phone.request(Requests.buy(0, 0, 10, 1), RequestId.NONE, aheadMs);
         for (int left = orders; left > 0; left--) {
             Request named = numbered.order(1, true, 10, 1);
             named.clientOrderId = left > 1 ? "" : last.id().toString().toUpperCase(Locale.ROOT);
