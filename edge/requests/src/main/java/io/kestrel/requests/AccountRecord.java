@@ -133,7 +133,7 @@ public record AccountRecord(RequestRecord record, int account) {
                 + chain.stretches.get(at).start().id() + "; ask for a wider range");
     }
 
-    /** {@code lost} are the results that recoveries have undone. Their rows stay in the record, but closed nothing. */
+    /** {@code lost} are the results that recoveries have undone. A promotion's are left out, since its cutoff counts none of them. */
     public Page closedOrders(Cursor from, int limit, List<OmsReply.LostResults> lost) {
         List<Closed> closed = new ArrayList<>();
         var marketBuys = new MarketBuys(record, account);
@@ -141,6 +141,10 @@ public record AccountRecord(RequestRecord record, int account) {
         int scans = 0;
         Chain chain = record.whole(
                 from.after, account, PartTable.RESULTS, from.fromMs, Long.MAX_VALUE, RequestRecord.Start.FOUNDING);
+        List<OmsReply.LostResults> uncounted = lost.stream()
+                .filter(range -> chain.stretches.stream()
+                        .anyMatch(stretch -> stretch.start().id() == range.throughId() && isInterim(chain, stretch)))
+                .toList();
         for (Stretch stretch : chain.stretches) {
             int skip = stretch.start().equals(from.after) ? from.rows : 0;
             for (boolean more = stretch.mayHaveRows(from.fromMs, Long.MAX_VALUE); more; ) {
@@ -152,7 +156,7 @@ public record AccountRecord(RequestRecord record, int account) {
                 for (long[] row : rows) {
                     if (Results.closes(row)
                             && Results.TIME.of(row) >= from.fromMs
-                            && !Results.isAmong(row, lost)
+                            && !Results.isAmong(row, uncounted)
                             && !(next.hasPassed(row) && isInterim(chain, stretch))) {
                         if (closed.size() == limit) {
                             return new Page(closed, next, true);

@@ -141,6 +141,7 @@ final class RecoveredRecordTest {
     void soDoesOneThatAnEmptiedLedgerGetsFirst() throws IOException {
         TestCopy lost = promoteAs070Did();
         TestCopy kept = copy("kept").catchUp();
+        kept.recorder.sync();
         venue.trim(1);
         stop(lost);
         new RecordBackup(lost.shelf).giveTo(copy("emptied").shelf);
@@ -155,6 +156,24 @@ final class RecoveredRecordTest {
                 "yonder-4",
                 "could not find",
                 () -> assertThat(rows).map(Results.RESULT_ID::of).contains(INTERIM.id() + 1));
+    }
+
+    /** Nothing tells the list how far a restore's cutoff counts, so this is the same where it counts nothing. */
+    @Test
+    void aClosingThatARestoreHasUndoneAndNotCountedIsLeftOut() throws IOException {
+        TestCopy copy = copy("a");
+        venue.lose(
+                () -> {
+                    send(1, TimeInForce.IOC);
+                    copy.catchUp();
+                },
+                true);
+        var undone = List.of(new OmsReply.LostResults(1, 0, Generations.start(2)));
+
+        List<Long> closed = follow(copy.catchUp(), AccountRecord.Cursor.from(0), undone).closed;
+
+        KnownBug.expectFailure(
+                "yonder-6", "Expecting empty", () -> assertThat(closed).isEmpty());
     }
 
     /** A forced admission leaves the same overlap in the old life. Returns the lost site's ledger. */
