@@ -58,8 +58,8 @@ public record Listed(
         return id == other.id
                 && symbol.equals(other.symbol)
                 && matchingGroup == other.matchingGroup
-                && tick().equals(other.tick())
-                && lot().equals(other.lot());
+                && tick().compareTo(other.tick()) == 0
+                && lot().compareTo(other.lot()) == 0;
     }
 
     public BigDecimal tick() {
