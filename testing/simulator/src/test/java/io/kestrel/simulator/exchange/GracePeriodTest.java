@@ -42,6 +42,8 @@ class GracePeriodTest {
         "unavailable, false",
         "silenced, true",
         "silenced, false",
+        "pause, true",
+        "pause, false",
         "unanswered logon, true",
         "unanswered logon, false"
     })
@@ -51,6 +53,12 @@ class GracePeriodTest {
             case "exception" -> session.fail(new ArithmeticException());
             case "unavailable" -> session.close(CloseCause.UNAVAILABLE, "out of room");
             case "silenced" -> session.onSilenced();
+            case "pause" -> {
+                floor.gatewayHost.pause();
+                floor.world.runFor(World.SECONDS);
+                floor.gatewayHost.resume();
+                floor.world.runFor(100 * World.MILLIS);
+            }
             default -> port.answersLogon = false;
         }
         session.finish(false);
@@ -80,19 +88,6 @@ class GracePeriodTest {
         floor.world.runFor(200 * World.MILLIS);
 
         assertThat(floor.orders(FIRST_ACCOUNT)).isEmpty();
-    }
-
-    @Test
-    void aTraderThatGivesUpOnAPausedGatewayKeepsItsOrders() {
-        Seat alice = restAnOrder();
-        floor.gatewayHost.pause();
-        alice.order(1, true, GTC);
-        floor.world.runFor(3 * World.SECONDS);
-        assertThat(alice.disconnects).isNotEmpty();
-        floor.gatewayHost.resume();
-        floor.world.runFor(10 * World.SECONDS);
-
-        assertThat(floor.orders(FIRST_ACCOUNT)).hasSize(2);
     }
 
     /** The longer hold also outlasts her first logon. */

@@ -49,16 +49,23 @@ class RevokedKeyTest {
         floor.change(1, new OmsChange.Revoke(keyOf(scope, 1).identity()));
         List<Raw> flood =
                 Stream.generate(() -> floor.connect(keyOf(scope, 1))).limit(400).toList();
-        Raw successor = floor.connect(keyOf(scope, 2));
         for (int client = 0; client < flood.size(); client++) {
             flood.get(client).send(logon(scope, 100 + client));
         }
         floor.world.runFor(50 * World.MILLIS);
 
-        successor.send(logon(scope, 1));
-        floor.world.runFor(200 * World.MILLIS);
+        for (int client = 1; client <= 5; client++) {
+            Raw successor = floor.connect(keyOf(scope, 2));
+            List<Raw> behind = Stream.generate(() -> floor.connect(keyOf(scope, 1)))
+                    .limit(10)
+                    .toList();
+            successor.send(logon(scope, client));
+            floor.world.runFor(World.MILLIS);
+            behind.forEach(raw -> raw.send(logon(scope, 1_000)));
+            floor.world.runFor(200 * World.MILLIS);
 
-        assertThat(successor.messages).singleElement().isNotInstanceOf(TraderMessage.Closed.class);
+            assertThat(successor.messages).singleElement().isNotInstanceOf(TraderMessage.Closed.class);
+        }
     }
 
     @Test
