@@ -68,6 +68,11 @@ public final class PastBook {
         Chain chain = record.chain(Point.START, 0);
         Optional<Point> dated = censusIn(record, chain);
         Point set = DateSettings.lastBy(timeMs, chain, placeOf(dated.orElse(Point.START), chain));
+        if (DateSettings.mayHaveSkipped(timeMs, chain, set)) {
+            throw new NotRecordedException(
+                    "the date was set back across " + Instant.ofEpochMilli(timeMs)
+                            + " and later set again, and the record of requests does not say whether it reached that time in between");
+        }
         Optional<Point> census = censusBefore(set, chain).or(() -> dated);
         Point start = census.isPresent() ? census.get() : laterFounding(chain);
         if (census.isEmpty() && !hasEarlierRowFrom(record, chain, 0)) {

@@ -342,6 +342,27 @@ final class RecordGapsTest {
         assertThat(bids(copy, venue.timeMs, false)).isEqualTo(Map.of(50L, BigInteger.valueOf(4)));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {120_000, DAY_MS})
+    void aDateThatWasSetBackByMistakeGivesNoEarlierTimeALaterBook(long backMs) {
+        venue = new TestVenue(1, 8);
+        venue.timeMs += 600_000;
+        rest(1);
+        long askedMs = ++venue.timeMs;
+        venue.timeMs++;
+        rest(2);
+        for (long stepMs : new long[] {-backMs, 700, backMs, 700}) {
+            venue.timeMs += stepMs;
+            venue.command(1, new OmsCall.MarkDate(false));
+        }
+        TestCopy copy = copy("a").catchUp();
+
+        assertThatThrownBy(() -> bids(copy, askedMs, false))
+                .isInstanceOf(NotRecordedException.class)
+                .hasMessageContaining("was set back across");
+        assertThat(bids(copy, ++venue.timeMs, false)).isEqualTo(Map.of(50L, BigInteger.valueOf(3)));
+    }
+
     @Test
     void underEarlierRulesAnEarlierHourShowsThatTheDateWasSet() {
         venue = new TestVenue(1, 7);
