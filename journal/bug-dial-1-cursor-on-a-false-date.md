@@ -16,6 +16,8 @@ A page uses the hint unless the next closing has overruled that date. It then lo
 | Use final dates alone | A venue that prints no statement has no closing, so each page would read its whole past |
 | Name the closing by its number | A restore can lose closings, and the number would then mean another |
 
+**A second hole.** A model that tested the fix had `set-time` confirm the false date first (sundial-3). Later entries then belong to that date, but a reader left such a future date out, and dropped them. Those pages now fail until that date, as its statement does.
+
 **Cost.** `next` is longer, and an API of 0.7.0 refuses the new form with 400. A cursor that 0.7.0 gave out under a false date stays wrong.
 
 **Test.** `AnswersStandTest` follows pages and prints days while the date goes wrong and is set.

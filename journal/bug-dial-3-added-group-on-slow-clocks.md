@@ -11,4 +11,7 @@ Handing the date over instead would have put the group into a dispute with its o
 
 **Not changed.** A day that this has already changed stays so. The check needs rules 8.
 
+**Still open (sundial-2).** A day is closed on fast clocks, a group is added, and `set-time` puts the date back into that day before the new group has a closing. That group's entries then join the day.
+A closing by `setup` would prevent it, but would also make a false date final where `set-time` can still overrule it. `DailyStatementTest.aGroupThatWasAddedAfterADayWasClosedInAdvanceAddsNothingToIt` is expected to fail.
+
 **Test.** `NewcomersTest.aNewGroupWhoseDateDiffersIsNotSetUp`.

@@ -176,6 +176,9 @@ public record AccountHistory(
         private boolean minutesMayRise;
         private boolean inFuture;
 
+        /** A closing has confirmed a future time that is within the page, so all later entries are, whatever their own times. */
+        private boolean isClosedAhead;
+
         /** Entries were taken to come before the page for want of a time, and no later entry has confirmed that. */
         private boolean passedOverLatest;
 
@@ -270,7 +273,8 @@ public record AccountHistory(
             // A closing has yet to judge such a time. Leaving it out means that an entry's minute can only rise.
             inFuture = overruled || timeMs > nowMs + Outline.SKEW_MS;
             minutesMayRise |= inFuture;
-            passedOverLatest &= inFuture;
+            isClosedAhead |= inFuture && timeMs / Draft.MINUTE_MS >= firstMinute && outline.isFinalAfter(closings);
+            passedOverLatest &= inFuture || isClosedAhead;
             if (!inFuture && timeMs / Draft.MINUTE_MS > minute) {
                 minute = timeMs / Draft.MINUTE_MS;
                 datedMs = timeMs;
@@ -358,7 +362,7 @@ public record AccountHistory(
                 return;
             }
             leftOut |= stopped;
-            passedOverLatest |= inFuture && minute < firstMinute;
+            passedOverLatest |= (inFuture || isClosedAhead) && minute < firstMinute;
             if (stopped || minute < firstMinute) {
                 return;
             }

@@ -19,6 +19,7 @@ import io.kestrel.protocol.Instrument;
 import io.kestrel.protocol.Position;
 import io.kestrel.protocol.Terms;
 import io.kestrel.protocol.Trade;
+import io.kestrel.testkit.KnownBug;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -34,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -348,6 +350,24 @@ class DailyStatementTest {
     }
 
     @Test
+    void aGroupThatWasAddedAfterADayWasClosedInAdvanceAddsNothingToIt() {
+        oneGroup();
+        nowMs = NOON + DAY_MS;
+        close(nowMs);
+        List<String> printed = statement(MONDAY, ZoneOffset.UTC, DailyStatement.EVERY_ACCOUNT);
+        groups = 2;
+        keepers.clear();
+        open(2, nowMs, Change.Cause.START, 0);
+        close(NOON + 1);
+        change(2, NOON + 2, new Change.Transferred("after", 0, 1, 3, USD, 100));
+        close(nowMs + 1);
+        List<String> again = statement(MONDAY, ZoneOffset.UTC, DailyStatement.EVERY_ACCOUNT);
+
+        KnownBug.expectFailure(
+                "sundial-2", "3 USD deposit after", () -> assertThat(again).isEqualTo(printed));
+    }
+
+    @Test
     void aGroupsFirstEntriesThatWereDatedAheadGoWithTheNext() {
         groups = 1;
         open(1, NOON + DAY_MS, Change.Cause.START, 0);
@@ -420,6 +440,23 @@ class DailyStatementTest {
                 .page(1, AccountHistory.Transfer.class, AccountHistory.Cursor.from(NOON + DAY_MS), 10);
 
         assertThat(page.items()).map(AccountHistory.Transfer::key).containsExactly("right", "slow", "later");
+    }
+
+    @Test
+    void aPageFromADateThatWasClosedInAdvanceFailsUntilThenAndSkipsNothing() {
+        oneGroup();
+        close(NOON + DAY_MS);
+        close(NOON + 1);
+        transfer(NOON + 2, "in", 100);
+        LongFunction<List<AccountHistory.Transfer>> pageAt =
+                readerMs -> new AccountHistory(source(), List.of(), 1, () -> "", readerMs)
+                        .page(1, AccountHistory.Transfer.class, AccountHistory.Cursor.from(NOON + DAY_MS), 10)
+                        .items();
+
+        assertThatThrownBy(() -> pageAt.apply(NOON + 3)).hasMessageContaining("from the future");
+        assertThat(pageAt.apply(NOON + DAY_MS))
+                .map(AccountHistory.Transfer::key)
+                .containsExactly("in");
     }
 
     @Test
