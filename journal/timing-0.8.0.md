@@ -17,5 +17,5 @@ A first pair warmed the machine up, with 11 to 137 core-seconds withheld by its 
 
 With no fault the wait is level. With kills it is worse in each pair, and the cluster takes 1.4 more cores.
 
-No profile was taken, and no fix was timed by itself. The first suspect is [the check of each sealed part](bug-jn-9-flipped-bit-sealed-into-the-record.md), for which three ledgers read every row twice, on cores that a restarting member needs.
+No profile was taken, and no fix was timed by itself. The first suspect is [the check of each sealed part](bug-jn-9-flipped-bit-sealed-into-the-record.md), which by itself doubled the processor time of sealing (4.5 s against 2.3 for 2.2 million requests, one run each), on cores that a restarting member needs.
 The second is [smaller rings](bug-brink-1-pages-filled-the-heap.md).
