@@ -624,3 +624,21 @@ Checked by reading, by a model that wrote none of them.
 | `STRETCH_DELIVERED_BEFORE_IT_IS_APPLIED` | The same bug, planted where that condition now is |
 | `RecorderTest`, sealing in turns | Rightly gone with the mechanism. The file is again as it was before |
 | `SnapshotsOfChangesTest` | Stricter: it also copies in spare time, and no assertion changed |
+
+## Changed after 0.7.0
+
+Four models that wrote none of the changes read them, from 8bb44029 through 0ef51054. Later changes to tests have had no such reading. Tests that only gained cases are left out.
+
+| Test | Verdict |
+| --- | --- |
+| `SessionCasesTest`, three cases | As strict, for a changed rule: a well-framed message is rejected, where it was ignored |
+| `FixFramerTest`, one case removed | `ExactOrdersTest` is wider, and again tries every size of read. It meets a BodyLength that is off by one only by chance |
+| `UsualOrdersTest` | It checks the CheckSum itself now. `ExactOrdersTest.soIsAPlainOrderWithAWrongCheckSum` shows that the quick path is guarded |
+| `OmsModelTest` | As strict. Rules 1 to 6 keep their cases, and rules 7 have their own |
+| `DailyStatementTest`, two cases | They printed a day with no closing, which was dial-4. One adds the closing. The other has exact lines, and has lost its comparison of before and after |
+| `RecordPropertyTest` | Slightly looser. It stops curating while a failed peer is awaited, which the product used to call mended. No assertion changed |
+| `PostgresTest` | The restricted role is also granted `pg_inherits`. A role with only the grants of 0.7.0 is not tested |
+| `SurvivorTest`, `later-backup.sh` | As strict. They start a silent node, or name it lost |
+| `BenchTest`, `PreviousBytesTest`, `PreviousReleaseTest`, `PreviousReleaseOnKafkaTest`, `SiteReturnTest` | The same checks against 0.7.0, so no longer against 0.6.0 |
+| K19, N7 and JN-14 | Their expected failures are back |
+| `SimDisk` | It called a failed write of the log a failed sync, and the real disk did not. The product now does too (ff4a29f9), with no test on a real disk |
