@@ -11,4 +11,7 @@ Letting matching follow the jump would still have misdated all that came before 
 
 **Cost.** A new or restored group does not start on two hosts of three whose clocks differ. A restart is not affected: the date is then kept, or after a reboot all members vote.
 
+**The first fix stopped a group for good.** Seed 2775 of the simulator rebooted a group of four, in the middle of a change of members, onto clocks whose middle two differed. It waited for a clock that does not exist.
+A member now waits only while some clock is unknown. So a group of even size whose clocks split evenly takes the earlier, as 0.7.0 did.
+
 **Test.** `WallClockTest.aNewGroupTakesNoDateFromTwoClocksThatDiffer`.

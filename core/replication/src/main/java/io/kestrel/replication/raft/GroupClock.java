@@ -148,9 +148,12 @@ public final class GroupClock {
         steer();
     }
 
-    /** What a member without a date waits for before it stands. Of two clocks that differ, nothing says which is right. */
+    /**
+     * What a member without a date waits for before it stands. Of two clocks that differ, only a further one can say which is right. A
+     * group of even size may have none left to ask.
+     */
     Optional<String> objectionToLeading() {
-        if (date.isKnown() || followsSenders) {
+        if (date.isKnown() || followsSenders || clocks.areAllKnown()) {
             return Optional.empty();
         }
         long logOffsetMs = applier.lastTimeMs() - nowMs();

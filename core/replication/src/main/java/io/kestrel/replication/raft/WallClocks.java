@@ -62,6 +62,10 @@ final class WallClocks {
                         .nearestTo(offsetsMs.get(offsetsMs.size() / 2)));
     }
 
+    boolean areAllKnown() {
+        return sortedOffsetsMs().size() == membership.current().size();
+    }
+
     List<Long> sortedOffsetsMs() {
         long nowMs = nowMs();
         readings.values().removeIf(reading -> nowMs - reading.takenMs > FORGET_AFTER_MS);
