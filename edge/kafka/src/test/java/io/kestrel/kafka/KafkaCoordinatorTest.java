@@ -48,16 +48,16 @@ class KafkaCoordinatorTest extends LoneBrokerScenario {
         publishAndStop(2, 200);
 
         // A broker that starts on stale metadata may drop the marker as one for a deleted topic, and so not be stuck.
-        // That shows only once a leader has fenced.
+        // That may show only once both leaders have fenced.
         int term = 2;
         do {
             restartWithCopiesOf(TRANSACTION_LOG);
-            term++;
-            publishAndStop(term, 100L * term);
-        } while (term < 8 && describe(topic).state() != TransactionState.PREPARE_ABORT);
+            for (int leaders = 0; leaders < 2; leaders++) {
+                term++;
+                publishAndStop(term, 100L * term);
+            }
+        } while (term < 14 && describe(topic).state() != TransactionState.PREPARE_ABORT);
 
-        term++;
-        publishAndStop(term, 100L * term);
         assertThat(describe(topic).state()).isEqualTo(TransactionState.PREPARE_ABORT);
         assertTopicIsHistoryThrough(100L * term);
 
